@@ -26,7 +26,7 @@ Nor are voters whose pools are blank: `AbsentPatches.AreKeptWhileThePoolsAreNotM
 
 **What stays.**
 
-- Both exceptions are unsound. If the dead node, or the old pools, return alone and etcd is lost, their copy lists at most one silent node. It cannot be told from the loss of that node, which a recovery must accept. It is known issue 91.
+- Both exceptions are unsound. If the dead node, or the old pools, return alone and etcd is lost, their copy lists at most one silent node. Only [the managers' memos](bugs/an-old-copy-could-not-show-that-others-had-stood-in.md) tell that from the loss of that node, which a recovery must accept.
 - A manager counts by its roster, which follows a commit by milliseconds, or by some seconds if word of it is lost. A node that returns just as it is written off can count for that long.
 - A pool that is put back to an old image, or loses every block of its copy, passes for one that knows nothing. That is a lost node.
 - A manager's start still leaves out nodes that are in no group. Every running node's note stands behind it there.

@@ -19,6 +19,6 @@
 **What it costs.** A forced recovery uses about 32 leaps, where it used 5. So the 27 are left out from leap 2047 on, which some sixty forced recoveries reach.
 If the lost nodes are then recovered without c, its return nearly always calls for one more recovery. Before, it did at even odds.
 
-**What stays.** Four missed recoveries can still be too many, and so can one that was forced itself. It is known issue 165.
+**What stays.** Four missed recoveries can still be too many, and so can one that was forced itself. That was [mended later](a-higher-leap-passed-for-the-later-history.md).
 
 **Test.** `AForcedRecoveryGoesPastThoseThatItsCopyHasMissed`.

@@ -14,6 +14,7 @@
 #include "manager/health/storage_status.h"
 #include "manager/health/trial.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/serials.h"
 #include "protocol/meta/skipping.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
@@ -46,11 +47,7 @@ void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
 }
 
 bool is_revoked(const pb::Host& host, const pb::Cluster& cluster) {
-  return host.credential() != 0 &&
-         std::ranges::any_of(cluster.revocations(), [&](const pb::Revocation& each) {
-           return (each.host().empty() || each.host() == host.name()) &&
-                  host.credential() <= each.through();
-         });
+  return host.credential() != 0 && cluster::is_revoked(cluster, host.name(), host.credential());
 }
 
 void judge_absent_hosts(pb::ClusterStatus& status, const Roster::Records& records) {

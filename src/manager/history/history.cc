@@ -6,6 +6,7 @@
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/serials.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/room.h"
@@ -23,7 +24,8 @@ constexpr Duration kBetweenDrops = 5s;
 constexpr Duration kBetweenSearches = 1s;
 
 // New nodes stand in for voters whose pools are blank, and for one that is down where the voters
-// have no domain to spare. Otherwise a single loss would stop such a cluster for good.
+// have no domain to spare. Otherwise a single loss would stop such a cluster for good. The
+// copies that are left behind cannot show that, so the memo must.
 size_t voters_to_await(const Roster::Records& records, const Liveness& liveness) {
   const auto stopped = liveness.stopped_drives();
   std::set<std::string_view> all;
@@ -59,6 +61,7 @@ History::History(Parts parts)
     : parts_(parts), env_(parts_.network.env()), enough_at_(env_.now()), tasks_(env_) {
   tasks_.spawn(run());
   tasks_.spawn(follow_roster());
+  tasks_.spawn(keep_memo());
   tasks_.spawn(drop_old_copies());
   tasks_.spawn(find_later_copies());
 }
@@ -108,17 +111,18 @@ Task<bool> History::insist(pb::Sight sight) {
   co_return has(sight);
 }
 
-Task<> History::await_unless_nodes_are_down(pb::Sight sight) {
+Task<bool> History::await_unless_nodes_are_down(pb::Sight sight) {
   for (const Time began = env_.now();
        !co_await await(sight, /*needs_copy=*/false) && is_awaited_;) {
     if (env_.now() - began >= kSecondLook && !is_copy_coming()) {
       probe("history.nodes_are_down");
-      break;
+      co_return false;
     }
     if (env_.now() - began >= kLongestWaitForCopy)
       throw Error(Code::kUnavailable, "the nodes' copy of the metadata has yet to be made");
     co_await changed_.wait_until(env_.now() + kHistoryTick);
   }
+  co_return true;
 }
 
 Task<> History::run() {
@@ -127,7 +131,9 @@ Task<> History::run() {
     if (!sight || !is_in_leap(*sight)) {
       holders_.clear();
       source_.reset();
-      counted_ = 0;
+      counted_ = on_enough_ = 0;
+      lineup_ = 0;
+      unnoted_.reset();
       enough_at_ = env_.now();
     }
     if (sight) co_await attempt(tick(*sight));
@@ -182,6 +188,37 @@ Task<> History::follow_roster() {
   }
 }
 
+void History::watch_lineup() {
+  const Roster::Records& records = parts_.roster.records();
+  has_stand_ins_ = voters_needed_ < voters_needed(records.cluster, records.nodes);
+  if (records.revision == 0 || records.leap != source_->leap) return;
+  uint64_t lineup = 1;
+  for (const pb::Node& node : records.nodes) {
+    lineup = mix(mix(lineup, node.id()), (is_voter(records.cluster, node) ? 1 : 0) +
+                                             (is_written_off(records.cluster, node) ? 2 : 0));
+  }
+  if (std::exchange(lineup_, lineup) == lineup) return;
+  unnoted_.emplace().set_leap(records.leap);
+  unnoted_->set_revision(records.revision);
+  unnoted_->set_forced(cluster::last_forced(records.cluster.revocations()));
+  want(records.revision);
+}
+
+Task<> History::keep_memo() {
+  for (;; co_await memo_due_.wait_until(env_.now() + kHistoryTick)) {
+    const Roster::Records& records = parts_.roster.records();
+    if (!source_ || records.revision == 0 || records.leap != source_->leap) continue;
+    co_await parts_.memo.note_seen(records.cluster, records.leap);
+    while (unnoted_ && on_enough_ >= unnoted_->revision()) {
+      const Revision revision = unnoted_->revision();
+      co_await parts_.memo.note_counted(*unnoted_);
+      if (!unnoted_ || unnoted_->revision() != revision) continue;
+      unnoted_.reset();
+      count();
+    }
+  }
+}
+
 std::vector<const pb::Node*> History::ranked_nodes() const {
   std::vector<const pb::Node*> nodes;
   for (const pb::Node& node : parts_.roster.records().nodes) nodes.push_back(&node);
@@ -219,6 +256,7 @@ void History::choose_holders() {
   std::erase_if(holders_, [&](const auto& each) { return !kept.contains(each.first); });
   needed_ = std::max<size_t>(std::min(copies, domains.size()), 1);
   voters_needed_ = voters_to_await(parts_.roster.records(), parts_.liveness);
+  watch_lineup();
   if (domains.empty() || are_enough(&Holder::is_current)) enough_at_ = env_.now();
   enough_answer_ = are_enough(&Holder::is_worth_awaiting);
   answering_ = domains_of(&Holder::is_worth_awaiting);
@@ -293,11 +331,14 @@ void History::count() {
     const Revision revision = holder.revision();
     const auto has_it = [revision](const Holder& each) { return each.revision() >= revision; };
     if (revision <= counted_ || !are_enough(has_it)) continue;
+    on_enough_ = std::max(on_enough_, revision);
+    if (unnoted_ && has_stand_ins_) continue;
     counted_ = revision;
     parts_.store.note_copied(revision);
     is_awaited_ = is_news = true;
   }
   if (is_news) changed_.notify_all();
+  if (unnoted_ && on_enough_ >= unnoted_->revision()) memo_due_.notify_all();
   if (domains_of(&Holder::is_worth_awaiting) != answering_) hurry_.notify_all();
 }
 

@@ -8,8 +8,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "manager/history/holder.h"
+#include "manager/history/memo_keeper.h"
 #include "manager/membership/notaries.h"
 #include "manager/store/voters.h"
 #include "protocol/admin/admin.pb.h"
@@ -30,6 +32,7 @@ class History {
     const Liveness& liveness;
     Notaries& notaries;
     const cluster::Directory& directory;
+    MemoKeeper& memo;
   };
   explicit History(Parts parts);
 
@@ -40,8 +43,8 @@ class History {
   // Waits some seconds for that, whoever is up, and returns whether it has come about.
   Task<bool> insist(pb::Sight sight);
   // As `await`, but it goes on without the copy only once it has seen that too few nodes run for
-  // one. Nodes that are slow, or have yet to register, are waited for.
-  Task<> await_unless_nodes_are_down(pb::Sight sight);
+  // one. Nodes that are slow, or have yet to register, are waited for. False if it has gone on so.
+  Task<bool> await_unless_nodes_are_down(pb::Sight sight);
 
   // Throws kNoSpace unless the copy has room for more records. Every removal must pass through it.
   void require_room() const;
@@ -57,12 +60,14 @@ class History {
   Task<> tick(pb::Sight sight);
   Task<> record_first_copy();
   Task<> follow_roster();
+  Task<> keep_memo();
   Task<> drop_old_copies();
   Task<> find_later_copies();
   Task<> refute(pb::Sight sight);
 
   std::vector<const pb::Node*> ranked_nodes() const;
   void choose_holders();
+  void watch_lineup();
   bool may_fill() const;
   bool may_fill_once_up(const NodeFilter& comes_up) const;
   bool is_copy_coming() const;
@@ -84,6 +89,11 @@ class History {
   bool enough_answer_ = false;                  // then
   std::vector<std::string> with_later_copies_;  // nodes
   Revision counted_ = 0;
+  uint64_t lineup_ = 0;                       // a digest of who may hold a copy
+  std::optional<pb::Memo::Counted> unnoted_;  // a state with that, until the memo has it
+  Revision on_enough_ = 0;                    // it counts, or will once the memo has been written
+  bool has_stand_ins_ = false;                // fewer voters are awaited than older states suppose
+  Condition memo_due_;
   bool is_recorded_ = false;  // in the store: see cluster::history_key
   bool is_awaited_ = false;
   Time enough_at_;  // when the copy was last current in enough domains, or not yet due

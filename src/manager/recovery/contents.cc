@@ -53,7 +53,7 @@ Contents Contents::of_backup(Entries stored, Revision revision) {
   return of(std::move(stored), revision);
 }
 
-void Contents::end_access(uint32_t leap) {
+void Contents::end_access(uint32_t leap, uint64_t random) {
   std::erase_if(entries, [](const pb::Entry& entry) {
     return entry.key().starts_with(meta::kTokenKeys) ||
            entry.key().starts_with(meta::allowances().text) ||
@@ -61,7 +61,12 @@ void Contents::end_access(uint32_t leap) {
   });
   change_each<pb::Disk>(entries, meta::disks().text, &pb::Disk::clear_given_to);
   change_each<pb::Snapshot>(entries, meta::all_snapshots().text, &pb::Snapshot::clear_given_to);
-  cluster.add_revocations()->set_through(cluster::first_serial(leap));
+  note_forced(cluster::first_serial(leap) + (random & rpc::kSerialsLot));
+}
+
+void Contents::note_forced(uint64_t forced) {
+  if (cluster::knows_forced(cluster, forced)) return;
+  cluster.add_revocations()->set_through(forced);
   store_cluster(*this);
 }
 

@@ -18,8 +18,10 @@ struct Contents {
 
   // For contents that may lack changes, since nothing tells which access has been withdrawn: ends
   // every token, every host's right to disks, every offer, and every credential from before that
-  // leap.
-  void end_access(uint32_t leap);
+  // leap, or from another history.
+  void end_access(uint32_t leap, uint64_t random);
+  // See cluster::knows_forced.
+  void note_forced(uint64_t forced);
   // Likewise. Any node may hold the copy from now on, unless it has one in that span.
   void pass_over(const pb::PassedOver& span);
 

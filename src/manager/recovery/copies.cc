@@ -8,6 +8,8 @@
 #include "manager/store/voters.h"
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/serials.h"
+#include "protocol/meta/keys.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -17,13 +19,29 @@ namespace {
 
 // A node that has just started reads its whole copy first.
 constexpr Duration kCopyTimeout = 20s;
+constexpr Duration kMemoTimeout = 1s;
 
 std::string name_in(const Contents& contents, NodeId id) {
   const auto node = std::ranges::find(contents.nodes, id, &pb::Node::id);
   return node == contents.nodes.end() ? fmt::format("{:016x}", id) : node->name();
 }
 
+bool shows_later_state(const pb::Memo& memo, const Contents& contents) {
+  const pb::Sight taken = contents.standing.sight();
+  const pb::Memo::Counted& counted = memo.counted();
+  return memo.cluster() == contents.cluster.id() &&
+         (std::pair(taken.leap(), taken.revision()) <
+              std::pair(counted.leap(), counted.revision()) ||
+          !cluster::knows_forced(contents.cluster, counted.forced()));
+}
+
 }  // namespace
+
+Task<> Copies::ask_for_memo(std::string address) {
+  Result<pb::Memo> memo = co_await attempt(
+      network_.peer(address, cluster::kQuietLane).call(cluster::kShowMemo, {}, kMemoTimeout));
+  if (memo) memos_[address] = std::move(*memo);
+}
 
 Task<> Copies::ask(std::string address, uint32_t least_leap) {
   pb::HistoryQuery query;
@@ -31,7 +49,9 @@ Task<> Copies::ask(std::string address, uint32_t least_leap) {
   Result<pb::HistoryState> state =
       co_await attempt(network_.peer(address, cluster::kQuietLane)
                            .call(cluster::kDescribeHistory, query, kCopyTimeout));
-  if (state) answers_[state->node()] = {std::move(address), *state};
+  if (!state) co_return;
+  answers_[state->node()] = {address, *state};
+  co_await ask_for_memo(std::move(address));
 }
 
 Task<> Copies::survey(uint32_t least_leap) {
@@ -43,13 +63,65 @@ Task<> Copies::survey(uint32_t least_leap) {
   for (const pb::Node& node : found_.nodes) addresses.insert(node.pool_address());
   answers_.clear();
   std::vector<Task<>> questions;
-  questions.reserve(addresses.size());
+  questions.reserve(addresses.size() + managers_.addresses.size());
+  memos_[managers_.own_address] = *managers_.own_memo;
+  for (const std::string& address : managers_.addresses) {
+    if (address != managers_.own_address) questions.push_back(ask_for_memo(address));
+  }
   for (const std::string& address : addresses) questions.push_back(ask(address, least_leap));
   co_await run_all(network_.env(), std::move(questions));
   require_one_cluster();
   co_await read_latest();
   if (!std::ranges::includes(ignored_, rivals())) co_await choose_branch();
   co_await go_forward();
+  co_await read_forced_recoveries();
+  require_one_history();
+}
+
+Task<> Copies::read_forced_recoveries() {
+  if (has_found()) forced_[sight_.leap()] = cluster::last_forced(found_.cluster.revocations());
+  const std::string key = meta::cluster_key().text;
+  for (const auto& [node, answer] : answers_) {
+    if (!answer.state.has_sight() || forced_.contains(answer.state.sight().leap())) continue;
+    pb::HistoryRead request;
+    *request.mutable_sight() = answer.state.sight();
+    request.set_after(key.substr(0, key.size() - 1));
+    const Result<pb::HistoryPage> page = co_await attempt(
+        network_.peer(answer.address).call(cluster::kReadHistory, request, kCopyTimeout));
+    if (!page || page->entries().empty() || page->entries(0).key() != key) continue;
+    pb::Cluster record;
+    meta::decode_value(page->entries(0), record);
+    forced_[request.sight().leap()] = cluster::last_forced(record.revocations());
+  }
+}
+
+// A recovery that is forced cannot see the leaps of the nodes that it goes without. So theirs may
+// be the higher, though it is the earlier.
+void Copies::require_one_history() const {
+  if (!has_found() || has_gone_forward()) return;
+  std::vector<std::string> others;
+  for (const auto& [node, answer] : answers_) {
+    const auto forced = forced_.find(answer.state.sight().leap());
+    if (answer.state.has_sight() && forced != forced_.end() &&
+        !cluster::knows_forced(found_.cluster, forced->second)) {
+      others.push_back(name_in(found_, node));
+    }
+  }
+  if (others.empty()) return;
+  probe("recovery.missed_a_forced_one");
+  throw Error(Code::kInvalid,
+              "there are two histories: that of {} comes of a forced recovery, which that of {} "
+              "knows nothing of. Stop the nodes whose history you give up, and run this again",
+              fmt::join(others, ", "), source());
+}
+
+std::set<uint64_t> Copies::forced_recoveries(uint64_t cluster) const {
+  std::set<uint64_t> all;
+  for (const auto& [leap, forced] : forced_) all.insert(forced);
+  for (const auto& [address, memo] : memos_) {
+    if (memo.cluster() == cluster) all.insert({memo.forced(), memo.counted().forced()});
+  }
+  return all;
 }
 
 Task<> Copies::go_forward() {
@@ -205,6 +277,7 @@ uint32_t Copies::last_leap() const {
   uint32_t last = sight_.leap();
   for (const auto& [node, answer] : answers_) last = std::max(last, answer.state.least_leap());
   for (const auto& [node, sight] : liveness_.sights()) last = std::max(last, sight.leap());
+  for (const auto& [address, memo] : memos_) last = std::max(last, memo.last_leap());
   return last;
 }
 
@@ -253,6 +326,12 @@ Copies::Unheard Copies::unheard(const Contents& contents) const {
     if (!has_seen_later(answer, contents)) continue;
     probe("recovery.copy_is_behind");
     unheard.witness = name_in(contents, id);
+    unheard.may_hide_changes = unheard.has_silent = true;
+  }
+  for (const auto& [address, memo] : memos_) {
+    if (&contents != &found_ || !shows_later_state(memo, contents)) continue;
+    probe("recovery.memo_is_later");
+    unheard.manager = address;
     unheard.may_hide_changes = unheard.has_silent = true;
   }
   return unheard;

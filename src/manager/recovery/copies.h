@@ -9,6 +9,7 @@
 
 #include "manager/membership/liveness.h"
 #include "manager/recovery/contents.h"
+#include "protocol/cluster/memo.h"
 #include "protocol/meta/history.pb.h"
 #include "runtime/rpc/network.h"
 
@@ -16,9 +17,19 @@ namespace millpond::manager {
 
 class Copies {
  public:
+  struct Managers {
+    std::string own_address;
+    const pb::Memo* own_memo;
+    std::vector<std::string> addresses;
+  };
+
   // It also asks the nodes `listed`.
-  Copies(rpc::Network& network, const Liveness& liveness, std::vector<pb::Node> listed)
-      : network_(network), liveness_(liveness), listed_(std::move(listed)) {}
+  Copies(rpc::Network& network, const Liveness& liveness, Managers managers,
+         std::vector<pb::Node> listed)
+      : network_(network),
+        liveness_(liveness),
+        managers_(std::move(managers)),
+        listed_(std::move(listed)) {}
 
   // Asks every node, and reads the latest leap's longest history. With a `least_leap`, each node
   // first shuts out the earlier ones. If that history comes of a forced recovery, and a node has
@@ -36,13 +47,16 @@ class Copies {
   // Which copies a forced recovery of `contents` into that leap must spare: those that it has not
   // seen, and so has not given up.
   pb::PassedOver passed_over_by(const Contents& contents, uint32_t leap) const;
-  // That any node knows of.
+  // That any node or manager knows of.
   uint32_t last_leap() const;
+  // Likewise the forced recoveries of that cluster: see cluster::last_forced.
+  std::set<uint64_t> forced_recoveries(uint64_t cluster) const;
 
   struct Unheard {
     std::map<std::string, std::string> nodes;  // by name: why
     std::set<std::string> domains;
     std::string witness;  // a node that has no copy, but has seen a later state
+    std::string manager;  // likewise
     bool has_silent = false;
     bool may_hide_changes = false;  // a later revision could have counted
   };
@@ -58,7 +72,10 @@ class Copies {
   };
 
   Task<> ask(std::string address, uint32_t least_leap);
+  Task<> ask_for_memo(std::string address);
   void require_one_cluster() const;
+  Task<> read_forced_recoveries();
+  void require_one_history() const;
   Answer* latest();
   Task<> read_latest();
   Task<> read(const Answer& holder);
@@ -71,7 +88,10 @@ class Copies {
 
   rpc::Network& network_;
   const Liveness& liveness_;
+  Managers managers_;
   std::vector<pb::Node> listed_;
+  std::map<std::string, pb::Memo> memos_;  // by address
+  std::map<uint32_t, uint64_t> forced_;    // by leap: the forced recovery that its copies come of
   std::map<NodeId, Answer> answers_;
   std::set<NodeId> ignored_;     // they hold a branch of the history that never counted
   uint32_t first_given_up_ = 0;  // no copy from this leap on is read, unless it is zero

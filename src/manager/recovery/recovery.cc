@@ -74,6 +74,10 @@ Error too_few(const Copies::Unheard& unheard) {
   if (!unheard.witness.empty()) {
     nodes.push_back(fmt::format(
         "those that took over the copy from {}, which has seen later changes", unheard.witness));
+  } else if (!unheard.manager.empty()) {
+    nodes.push_back(fmt::format(
+        "those on which the manager at {} has seen later changes than the best copy has",
+        unheard.manager));
   }
   return Error(Code::kBusy,
                "the metadata's last changes may be only on nodes that cannot give them: {}. Start "
@@ -132,7 +136,10 @@ void Recovery::route(rpc::Router& router) {
   router.on(admin::kWithdrawRecovery, std::bind_front(&Recovery::withdraw, this));
   router.on(admin::kOfferBackup, std::bind_front(&Recovery::take_offer, this));
   router.on(admin::kFreshStart, std::bind_front(&Recovery::tell_member, this));
+  router.on(cluster::kShowMemo, std::bind_front(&Recovery::show_memo, this));
 }
+
+Task<pb::Memo> Recovery::show_memo(pb::Memo /*question*/) { co_return memo_.memo(); }
 
 Task<pb::AdminDone> Recovery::take_offer(pb::BackupRecords records) {
   if (records.first() == 0) {
@@ -169,7 +176,8 @@ Recovery::Run Recovery::begin(pb::RecoverRequest request) const {
       throw Error(Code::kInvalid, "the backup cannot be used: {}", error.what());
     }
   }
-  Copies copies(network_, liveness_, backup ? backup->nodes : std::vector<pb::Node>());
+  Copies copies(network_, liveness_, {address_, &memo_.memo(), managers_},
+                backup ? backup->nodes : std::vector<pb::Node>());
   return {std::move(request), std::move(backup), std::move(copies),
           Filling({env_, etcd_, kEtcdPatience}), env_.now() + kNodesPatience};
 }
@@ -217,6 +225,7 @@ Task<pb::RecoverReply> Recovery::recover(pb::RecoverRequest request) {
     // This is not cancelled, so that it cannot take effect after a withdrawal has been answered.
     if (run.report) {
       co_await run.filling.finish(*run.report);
+      co_await memo_.note_seen(run.contents().cluster, run.filling.record().leap());
       probe("recovery.done");
       spdlog::info("the metadata has been recovered");
     }
@@ -330,8 +339,11 @@ Task<> Recovery::refill(Run& run) {
   }
   spdlog::info("recovering {} records, as of revision {}, from {}", report.records(),
                contents.standing.revision, run.backup ? "a backup" : "node " + report.source());
+  // What a forced recovery has ended stays so, though no copy of it was made.
+  for (const uint64_t forced : run.copies.forced_recoveries(contents.cluster.id()))
+    contents.note_forced(forced);
   if (report.forced()) {
-    contents.end_access(leap);
+    contents.end_access(leap, env_.random());
     contents.pass_over(run.copies.passed_over_by(contents, leap));
   }
   add_audit_entry(env_, contents.entries, run.request, meta::base_of_leap(leap));

@@ -11,8 +11,11 @@
 #pragma once
 
 #include <deque>
+#include <string>
+#include <vector>
 
 #include "manager/commands/requesters.h"
+#include "manager/history/memo_keeper.h"
 #include "manager/membership/liveness.h"
 #include "manager/store/watched_store.h"
 #include "protocol/admin/recovery.h"
@@ -26,13 +29,17 @@ class Recovery {
  public:
   // `etcd` is the store below all that `store` adds.
   Recovery(rpc::Network& network, meta::Store& etcd, WatchedStore& store, const Liveness& liveness,
-           Requesters& requesters)
+           Requesters& requesters, MemoKeeper& memo, std::string address,
+           std::vector<std::string> managers)
       : network_(network),
         env_(network.env()),
         etcd_(etcd),
         store_(store),
         liveness_(liveness),
-        requesters_(requesters) {}
+        requesters_(requesters),
+        memo_(memo),
+        address_(std::move(address)),
+        managers_(std::move(managers)) {}
 
   void route(rpc::Router& router);
 
@@ -41,6 +48,7 @@ class Recovery {
 
   Task<pb::AdminDone> take_offer(pb::BackupRecords records);
   Task<> forget_offer_later();
+  Task<pb::Memo> show_memo(pb::Memo question);
   Task<pb::FreshStart> tell_member(pb::FreshStart question);
   Task<pb::RecoverReply> recover(pb::RecoverRequest request);
   Task<pb::AdminDone> withdraw(pb::RecoveryWithdrawal withdrawal);
@@ -64,6 +72,9 @@ class Recovery {
   WatchedStore& store_;
   const Liveness& liveness_;
   Requesters& requesters_;
+  MemoKeeper& memo_;
+  std::string address_;
+  std::vector<std::string> managers_;
   Semaphore running_{1};
   std::deque<uint64_t> withdrawn_;  // the last few commands
   Condition has_withdrawn_;

@@ -1,5 +1,7 @@
 #include "manager/role/command_router.h"
 
+#include "protocol/admin/methods.h"
+
 namespace millpond::manager {
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
@@ -12,6 +14,11 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
     attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
   }
   return attempt;
+}
+
+bool may_go_uncopied(uint16_t method) {
+  return method != admin::kDrainNode.id && method != admin::kDrainHost.id &&
+         method != admin::kDetach.id;
 }
 
 Task<meta::Standing> standing_after(meta::Client meta, uint32_t leap) {

@@ -17,15 +17,22 @@ namespace millpond::manager {
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent);
 
+// For a command about members, or a detach: whether it succeeds though the nodes are down. Those
+// that bring them back must, or nobody could get to the last of a series. A time away lapses
+// anyway.
+bool may_go_uncopied(uint16_t method);
+
 // A state that has the changes of a command which began in that `leap`.
 Task<meta::Standing> standing_after(meta::Client meta, uint32_t leap);
 
 // Only nodes could tell if etcd came back without the change. The command began in that `leap`.
+// `is_whole`: it has made a change beside those that any outcomes stand for.
 template <class Reply>
-Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& reply) {
+Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& reply,
+                     [[maybe_unused]] bool is_whole = false) {
   const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
   if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
+    if (!is_whole && std::ranges::none_of(reply.outcomes(), is_done)) co_return;
   }
   const meta::Standing now = co_await standing_after(meta, leap);
   if (now.lineage.revision == 0 || co_await history.insist(now.sight())) co_return;
@@ -34,6 +41,7 @@ Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& 
                       "too few nodes answer to note the change, so it lasts only if etcd's "
                       "data is not put back before they do"));
   if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    if (is_whole) throw Error(unnoted);
     for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
       if (!is_done(outcome)) continue;
       outcome.set_code(static_cast<uint32_t>(unnoted.code()));
@@ -61,15 +69,20 @@ Task<Reply> carry_out(Context& shared, Requesters& requesters, History& history,
     context.attempt.requester = &requester;
     context.attempt.audit = &audited;
     const bool must_be_noted = request.intent().must_be_noted();
+    bool awaits_copy = admin::kIsAnyOf<Request, pb::MemberRequest, pb::ResumeDeletionRequest>;
+    if constexpr (std::same_as<Request, pb::DetachRequest>) awaits_copy = request.force();
     const uint32_t leap = history.leap();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) requester.outlast_attempt();
     const meta::Client meta{shared.env(), below, shared.meta.patience};
     if (reply && must_be_noted) {
       co_await require_noted(meta, history, leap, *reply);
-    } else if (reply && admin::kIsAnyOf<Request, pb::MemberRequest, pb::ResumeDeletionRequest>) {
+    } else if (reply && awaits_copy) {
       // Their commits go on while nodes register, and a repeat that finds its work done makes none.
-      co_await history.await_unless_nodes_are_down((co_await standing_after(meta, leap)).sight());
+      const meta::Standing now = co_await standing_after(meta, leap);
+      if (!co_await history.await_unless_nodes_are_down(now.sight()) && !may_go_uncopied(method))
+        co_await require_noted(meta, history, leap, *reply,
+                               std::same_as<Request, pb::MemberRequest>);
     }
     co_return unwrap(std::move(reply));
   } else {

@@ -115,6 +115,7 @@ class Manager {
   meta::Client copied_{env_, copied_store_};
   Liveness liveness_;
   Requesters requesters_{{env_, store_, kOperatorPatience}};
+  MemoKeeper memo_;
   Recovery recovery_;
   Roster roster_;
   Notaries notaries_;
@@ -163,13 +164,16 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       store_(env_, rebased_, options.copies, options.was_founded),
       meta_{env_, store_},
       liveness_(env_),
-      recovery_(network, store, store_, liveness_, requesters_),
+      memo_(env_, options.memo, options.store_memo),
+      recovery_(network, store, store_, liveness_, requesters_, memo_, options.address,
+                options.managers),
       roster_(env_, store_),
       notaries_(network, store_, roster_, liveness_),
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_, options.repair_delay),
-      history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
+      history_(
+          {network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory(), memo_}),
       level_keeper_(env_, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, options.master_key),
       hosts_(network, roster_, liveness_, store_),

@@ -1,4 +1,5 @@
-// The manager role: the only client of etcd. It keeps no state of its own.
+// The manager role: the only client of etcd. It keeps no state of its own but a memo, for
+// recoveries.
 #pragma once
 
 #include <functional>
@@ -26,6 +27,9 @@ struct Options {
   // Whether an earlier run has called `note_founded`, which it does once it has found a cluster.
   bool was_founded = false;
   std::function<void()> note_founded{};
+  // See manager/history/memo_keeper.h.
+  std::string memo{};
+  std::function<void(const std::string&)> store_memo{};
   MasterKeySource master_key{};  // required
   uint64_t open_segments = 0;    // for tests: in place of cleaner::kOpenSegments
   bool has_bucket = true;        // for backups, in its configuration

@@ -13,6 +13,8 @@
 #include "node/role/succession.h"
 #include "node/role/witness.h"
 #include "protocol/cluster/level.h"
+#include "protocol/cluster/memo.h"
+#include "protocol/cluster/serials.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/removed_nodes.h"
 #include "runtime/base/probe.h"
@@ -25,6 +27,14 @@ constexpr Duration kLastLook = 200ms;
 // A drive that is up alone may release nothing, and must register all the same.
 constexpr Duration kCatchUpPatience = 500ms;
 constexpr Duration kBlankLogPause = 250ms;
+
+Task<pb::Memo> show_memo(const cluster::Directory& directory, pb::Memo /*question*/) {
+  pb::Memo memo;
+  memo.set_cluster(directory.view().cluster());
+  memo.set_last_leap(directory.view().leap());
+  memo.set_forced(cluster::last_forced(directory.view().revocations()));
+  co_return memo;
+}
 
 BootId draw_boot(Env& env) {
   BootId boot(log::kBootIdBytes, '\0');
@@ -248,11 +258,12 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   witnessing.spawn(witness.run());
   if (plan.options.allocates_for_log)
     witnessing.spawn(allocate_for_log(env, service->store(), plan.log));
-  co_await service->serve(std::move(listener), place.directory, {env, store},
-                          [&](rpc::Router& router) {
-                            witness.route(router);
-                            copy.route(router);
-                          });
+  co_await service->serve(
+      std::move(listener), place.directory, {env, store}, [&](rpc::Router& router) {
+        witness.route(router);
+        copy.route(router);
+        router.on(cluster::kShowMemo, std::bind_front(show_memo, std::cref(place.directory)));
+      });
 }
 
 Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {

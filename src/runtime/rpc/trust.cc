@@ -8,6 +8,8 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/probe.h"
 
+#include "runtime/rpc/serial.h"
+
 namespace millpond::rpc {
 namespace {
 
@@ -42,12 +44,12 @@ void Trust::revoke(const std::string& host, uint64_t through) {
 
 bool Trust::is_revoked(const Identity& identity) const {
   const std::lock_guard lock(mutex_);
-  const auto is_under = [&](const std::string& name) {
-    const auto found = revoked_.find(name);
-    return found != revoked_.end() && identity.serial <= found->second;
-  };
+  if (!identity.is_host()) return false;
+  const auto own = revoked_.find(identity.host);
   // A revocation with no name is for every host.
-  return identity.is_host() && (is_under(identity.host) || is_under(""));
+  const auto all = revoked_.find("");
+  return (own != revoked_.end() && identity.serial <= own->second) ||
+         (all != revoked_.end() && ends_with_all(all->second, identity.serial));
 }
 
 void Trust::keep(const Grant& grant) {

@@ -89,11 +89,18 @@ std::vector<std::string> drive_names(const pb::ClusterStatus& status, const std:
 void drain_drives(Context& context, pb::MemberRequest request) {
   std::vector drives = drive_names(context.call(admin::kStatus, {}), request.name());
   if (std::ranges::count(drives, request.name()) != 0) drives = {request.name()};
+  std::optional<Error> unnoted;
   for (const std::string& drive : drives) {
     request.set_name(drive);
-    context.call(admin::kDrainNode, request);
+    try {
+      context.call(admin::kDrainNode, request);
+    } catch (const Error& error) {
+      if (error.code() != Code::kUndecided) throw;
+      unnoted = error;
+    }
     context.note_effect();
   }
+  if (unnoted) throw Error(*unnoted);
 }
 
 std::vector<std::string> nodes_of_domain(const pb::ClusterStatus& status, const std::string& name) {

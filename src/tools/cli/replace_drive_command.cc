@@ -181,7 +181,14 @@ class DriveReplacement {
   }
 
   void drain_old() {
-    context_.call(admin::kDrainNode, about_old());
+    try {
+      context_.call(admin::kDrainNode, about_old());
+    } catch (const Error& error) {
+      // Too few nodes have noted it. The drain waits for them anyway, and so does this command.
+      status_ = context_.call(admin::kStatus, {});
+      const pb::NodeStatus* old = listed_node(status_, old_);
+      if (error.code() != Code::kUndecided || old == nullptr || !old->draining()) throw;
+    }
     await(fmt::format("Emptying {}: see `millpond status`", old_), [&] {
       const pb::NodeStatus* old = listed_node(status_, old_);
       return old == nullptr || is_drained(status_, *old);

@@ -41,6 +41,7 @@
 #include "tools/offsite/survey.h"
 #include "tools/offsite/verification.h"
 #include "tools/restore/following.h"
+#include "tools/setup/cluster_key.h"
 #include "tools/setup/new_members.h"
 
 namespace millpond::cli {
@@ -219,6 +220,9 @@ void run_manager(Context& context, const std::string& name) {
       if (!std::filesystem::exists(mark)) throw;
     }
   };
+  const auto memo = mark.parent_path() / fmt::format("manager-{}.memo", manager.name);
+  if (std::filesystem::exists(memo)) options.memo = os::read_file(memo);
+  options.store_memo = std::bind_front(setup::replace_secret, memo);
   forbid_core_files();
   context.insist_on_encryption(tls::Encryption::kBetweenMachines);
   try {

@@ -255,17 +255,20 @@ Task<> Cluster::run_role(Member& member) {
     co_await host::serve(network, std::move(options), member.stop);
   } else {
     RemoteStore store(store_, member.process, store_process());
-    co_await manager::serve(network, store,
-                            {.address = address,
-                             .managers = manager_addresses(),
-                             .copies = static_cast<uint32_t>(plan_.copies),
-                             .repair_delay = plan_.repair_delay,
-                             .cold_after = plan_.cold_after,
-                             .keep_rebuild_room = plan_.keeps_rebuild_room,
-                             .was_founded = member.knows_cluster,
-                             .note_founded = [&member] { member.knows_cluster = true; },
-                             .master_key = std::bind_front(master_key_of, std::cref(member)),
-                             .open_segments = plan_.open_segments});
+    co_await manager::serve(
+        network, store,
+        {.address = address,
+         .managers = manager_addresses(),
+         .copies = static_cast<uint32_t>(plan_.copies),
+         .repair_delay = plan_.repair_delay,
+         .cold_after = plan_.cold_after,
+         .keep_rebuild_room = plan_.keeps_rebuild_room,
+         .was_founded = member.knows_cluster,
+         .note_founded = [&member] { member.knows_cluster = true; },
+         .memo = member.memo,
+         .store_memo = [&member](const std::string& memo) { member.memo = memo; },
+         .master_key = std::bind_front(master_key_of, std::cref(member)),
+         .open_segments = plan_.open_segments});
   }
 }
 

@@ -39,6 +39,7 @@ struct Member {
   bool damaged = false;                      // its drives may not hold all that it was trusted with
   bool retired = false;                      // it is leaving the cluster, or has left
   bool knows_cluster = false;                // a manager's file that says so
+  std::string memo{};                        // a manager's file
   Promise<> stop{};                          // ends a host's present run in good order
   std::vector<node::DriveOptions> drives{};  // a node's configuration
   Remote<node::Controls> controls{};

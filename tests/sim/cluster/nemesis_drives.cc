@@ -16,24 +16,16 @@ constexpr Duration kPollInterval = 500ms;
 // Longer than it takes the managers to notice that a node has gone or restarted.
 constexpr Duration kNoticeTime = 4s;
 
-// Returns false if the guarantees ask for it to be repeated after a recovery: the nodes were down.
-Task<bool> order_drain(Stage& stage, std::string drive) {
-  const auto shortages = [] {
-    const auto found = probe_counts().find("history.nodes_are_down");
-    return found == probe_counts().end() ? 0 : found->second;
-  };
-  const uint64_t before = shortages();
+Task<> order_drain(Stage& stage, std::string drive) {
   pb::MemberRequest request;
   request.set_name(drive);
   while (!co_await attempt(stage.admin.call(admin::kDrainNode, request))) {
     co_await stage.env.sleep(kPollInterval);
   }
-  co_return shortages() == before;
 }
 
-// The cluster refuses until it can do without the node. Only a drain in `may_be_lost` is repeated.
-Task<> insist_on_removal(Stage& stage, Member& node, std::vector<Member*>& removed_nodes,
-                         std::set<std::string> may_be_lost) {
+// The cluster refuses until it can do without the node.
+Task<> insist_on_removal(Stage& stage, Member& node, std::vector<Member*>& removed_nodes) {
   for (const node::DriveOptions& drive : node.drives) {
     pb::MemberRequest request;
     request.set_name(drive.name);
@@ -44,11 +36,6 @@ Task<> insist_on_removal(Stage& stage, Member& node, std::vector<Member*>& remov
       const auto removed = co_await attempt(stage.admin.call(admin::kRemoveNode, request));
       if (removed || removed.error().code() == Code::kNotFound) break;
       spdlog::info("{} cannot be removed yet: {}", drive.name, removed.error().what());
-      if (may_be_lost.contains(drive.name) &&
-          std::string_view(removed.error().what()).contains("empty it first")) {
-        probe("sim.drain_repeated");
-        if (co_await order_drain(stage, drive.name)) may_be_lost.erase(drive.name);
-      }
     }
   }
   spdlog::warn("{} has been removed", node.name());
@@ -450,15 +437,11 @@ Task<> Nemesis::drain_node() {
   if (!one_to_spare || stage_.plan.pool_may_fill || node == nullptr || node->damaged) co_return;
   spdlog::warn("{} is drained", node->name());
   node->retired = true;
-  std::set<std::string> may_be_lost;
-  for (const node::DriveOptions& drive : node->drives) {
-    const bool must_last = co_await order_drain(stage_, drive.name);
-    if (!must_last && stage_.plan.loses_etcd) may_be_lost.insert(drive.name);
-  }
-  co_await insist_on_removal(stage_, *node, removed_, std::move(may_be_lost));
+  for (const node::DriveOptions& drive : node->drives) co_await order_drain(stage_, drive.name);
+  co_await insist_on_removal(stage_, *node, removed_);
   node->process.cut_power();
 }
 
-Task<> Nemesis::remove_node(Member& node) { return insist_on_removal(stage_, node, removed_, {}); }
+Task<> Nemesis::remove_node(Member& node) { return insist_on_removal(stage_, node, removed_); }
 
 }  // namespace millpond::sim

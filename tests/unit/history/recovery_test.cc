@@ -11,6 +11,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/cluster/serials.h"
 #include "protocol/meta/tenants.h"
+#include "runtime/rpc/trust.h"
 #include "sim/cluster/stage.h"
 #include "unit/known_bug.h"
 #include "unit/probe_count.h"
@@ -24,10 +25,10 @@ class ChangedHolders : public testing::TestWithParam<int> {
  protected:
   using Members = std::vector<sim::Member*>;
 
-  static sim::Plan three_nodes() {
+  static sim::Plan three_nodes(int managers) {
     sim::Plan plan{};
     plan.copies = 2;
-    plan.managers = 1;
+    plan.managers = managers;
     plan.nodes = 3;
     plan.log_bytes = 4 * kMiB;
     plan.pool_bytes = 64 * kMiB;
@@ -36,7 +37,9 @@ class ChangedHolders : public testing::TestWithParam<int> {
     return plan;
   }
 
-  ChangedHolders() : world(GetParam()) { world.run_for(5s); }
+  explicit ChangedHolders(int managers = 1) : world(GetParam()), plan(three_nodes(managers)) {
+    world.run_for(5s);
+  }
 
   template <class Request, class Reply>
   Result<Reply> call(rpc::Method<Request, Reply> method, Request request = {}) {
@@ -83,7 +86,7 @@ class ChangedHolders : public testing::TestWithParam<int> {
   void lose_etcd_and_start(Members up) {
     cut_power();
     store.wipe();
-    up.push_back(cluster.members(sim::Role::kManager)[0]);
+    up.push_back(manager);
     start(up);
   }
   pb::RecoverRequest request_to_recover(bool force) {
@@ -120,17 +123,45 @@ class ChangedHolders : public testing::TestWithParam<int> {
   uint32_t leap() {
     return store.records(meta::Prefix<pb::Lineage>{meta::lineage_key().text}).at(0).leap();
   }
+  // As any process would judge it.
   bool is_revoked(uint64_t serial) {
-    return std::ranges::any_of(record().revocations(), [&](const pb::Revocation& each) {
-      return serial <= each.through();
-    });
+    rpc::Trust trust;
+    const pb::Cluster now = record();
+    for (const pb::Revocation& each : now.revocations()) trust.revoke(each.host(), each.through());
+    const bool is_refused = trust.is_revoked({.host = "h7", .serial = serial});
+    EXPECT_EQ(cluster::is_revoked(now, "h7", serial), is_refused);
+    return is_refused;
+  }
+  void give_up(const sim::Member* node) {
+    pb::MemberRequest removal;
+    removal.set_name(node->name());
+    removal.set_force(true);
+    world.run(stage.process, stage.admin.call(admin::kRemoveNode, removal));
+  }
+  void reinstall_manager() {
+    manager->process.cut_power();
+    manager->memo.clear();
+  }
+  // Only `a` has been through them, and holds the copy. Returns a credential's serial from then.
+  uint64_t force_twice_without_the_others() {
+    for (sim::Member* node : {b, c}) node->process.cut_power();
+    for (int i = 0; i < 2; ++i) {
+      lose_etcd_and_start({a});
+      EXPECT_EQ(recover(/*force=*/true), "");
+      if (i == 0)
+        std::ranges::for_each(Members{b, c}, std::bind_front(&ChangedHolders::give_up, this));
+      world.run_for(5s);
+    }
+    world.run(stage.process, stage.admin.call(admin::kResumeDeletion, {}));
+    return cluster::present_serial(record(), leap(), 0);
   }
 
   sim::World world;
-  const sim::Plan plan = three_nodes();
+  const sim::Plan plan;
   sim::Stage stage{world, plan};
   sim::Cluster& cluster = stage.cluster;
   sim::MemoryStore& store = cluster.store();
+  sim::Member* const manager = cluster.members(sim::Role::kManager)[0];
   sim::Member* const a = nodes()[0];
   sim::Member* const b = nodes()[1];
   sim::Member* const c = nodes()[2];
@@ -265,7 +296,7 @@ TEST_P(ChangedHolders, AForcedRecoveryGoesPastThoseThatItsCopyHasMissed) {
   EXPECT_TRUE(commit("afterwards"));
 }
 
-TEST_P(ChangedHolders, AForcedRecoveryShouldGoPastTheForcedOnesThatItsCopyHasMissed) {
+TEST_P(ChangedHolders, AForcedRecoveryGoesPastTheForcedOnesThatItsCopyHasMissed) {
   c->process.cut_power();
   b->process.cut_power();
   for (int i = 0; i < 2; ++i) {
@@ -275,19 +306,75 @@ TEST_P(ChangedHolders, AForcedRecoveryShouldGoPastTheForcedOnesThatItsCopyHasMis
   const uint64_t serial = cluster::present_serial(record(), leap(), 0);
   lose_etcd_and_start({c});
   ASSERT_EQ(recover(/*force=*/true), "");
-  expect_to_fail("every earlier credential has ended", is_revoked(serial));
+  EXPECT_TRUE(is_revoked(serial));
 }
 
-TEST_P(ChangedHolders, CredentialsThatARunningNodeHoldsRevokedShouldStaySo) {
+TEST_P(ChangedHolders, AForcedRecoveryEndsTheCredentialsOfLeapsThatNobodyRemembers) {
+  const uint64_t serial = force_twice_without_the_others();
+  const uint32_t unseen = leap();
+  reinstall_manager();
+  lose_etcd_and_start({c});
+  ASSERT_EQ(recover(/*force=*/true), "");
+  ASSERT_LT(leap(), unseen);
+  EXPECT_TRUE(is_revoked(serial));
+  const uint64_t fresh = cluster::present_serial(record(), leap(), 0);
+  EXPECT_FALSE(is_revoked(fresh));
+  for (const sim::Member* node : {a, b}) give_up(node);
+  while (leap() <= unseen) {
+    world.run_for(5s);
+    lose_etcd_and_start({c});
+    ASSERT_EQ(recover(), "");
+    EXPECT_TRUE(is_revoked(serial));
+    EXPECT_FALSE(is_revoked(fresh));
+    EXPECT_FALSE(is_revoked(cluster::present_serial(record(), leap(), 0)));
+  }
+}
+
+TEST_P(ChangedHolders, TheHigherLeapOfLostNodesDoesNotPassForTheLaterHistory) {
+  force_twice_without_the_others();
+  const uint32_t unseen = leap();
+  reinstall_manager();
+  lose_etcd_and_start({c});
+  ASSERT_EQ(recover(/*force=*/true), "");
+  ASSERT_LT(leap(), unseen);
+  for (const sim::Member* node : {a, b}) give_up(node);
+  world.run_for(5s);
+  world.run(stage.process, stage.admin.call(admin::kResumeDeletion, {}));
+  ASSERT_TRUE(commit("late"));
+  lose_etcd_and_start({a});
+  EXPECT_THAT(recover(), HasSubstr("has seen later changes"));
+  reinstall_manager();
+  lose_etcd_and_start({a, c});
+  for (const bool force : {false, true}) EXPECT_THAT(recover(force), HasSubstr("two histories"));
+  EXPECT_EQ(store.revision(), 1);
+  a->process.cut_power();
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+}
+
+TEST_P(ChangedHolders, CredentialsThatARunningNodeHoldsRevokedStaySo) {
   const uint64_t serial = cluster::present_serial(record(), leap(), 0);
   leave_an_old_copy();
   ASSERT_EQ(recover(/*force=*/true), "");
   world.run_for(5s);
   ASSERT_TRUE(is_revoked(serial));
+  const uint64_t fresh = cluster::present_serial(record(), leap(), 0);
+  reinstall_manager();
   store.wipe();
-  start({a, b});
+  start({manager, a, b});
   ASSERT_EQ(recover(), "");
-  expect_to_fail("the metadata agrees with that node", is_revoked(serial));
+  EXPECT_TRUE(is_revoked(serial));
+  EXPECT_FALSE(is_revoked(fresh));
+  EXPECT_FALSE(is_revoked(cluster::present_serial(record(), leap(), 0)));
+}
+
+TEST_P(ChangedHolders, SoDoThoseThatOnlyAManagerRemembers) {
+  const uint64_t serial = cluster::present_serial(record(), leap(), 0);
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  lose_etcd_and_start({a, b});
+  ASSERT_EQ(recover(), "");
+  EXPECT_TRUE(is_revoked(serial));
 }
 
 TEST_P(ChangedHolders, AForcedRecoveryEndsEveryOffer) {
@@ -332,9 +419,43 @@ TEST_P(ChangedHolders, ADrainThatNoNodeHasIsNotCalledDoneAndThenLost) {
   const bool is_done = drain(a);
   lose_etcd_and_start(nodes());
   ASSERT_EQ(recover(), "");
-  expect_to_fail(
-      "a drain that has succeeded outlasts a recovery",
-      !is_done || std::ranges::any_of(store.records(meta::nodes()), &pb::Node::draining));
+  EXPECT_TRUE(!is_done || std::ranges::any_of(store.records(meta::nodes()), &pb::Node::draining));
+}
+
+TEST_P(ChangedHolders, OrdersThatNoNodeHasTakeEffectAndAreLeftOpen) {
+  pb::CreateDiskRequest disk;
+  disk.set_name("d");
+  disk.set_size(kMiB);
+  world.run(stage.process, stage.admin.call(admin::kCreateDisk, disk));
+  const sim::Member& host = cluster.add(sim::Role::kHost);
+  world.run_for(3s);
+  for (sim::Member* node : nodes()) node->process.cut_power();
+  world.run_for(5s);
+  const auto is_left_open = [](const auto& reply) {
+    return !reply && reply.error().code() == Code::kUndecided;
+  };
+  pb::MemberRequest request;
+  request.set_name(a->name());
+  EXPECT_TRUE(is_left_open(call(admin::kDrainNode, request)));
+  EXPECT_TRUE(std::ranges::any_of(store.records(meta::nodes()), &pb::Node::draining));
+  request.set_name(host.name());
+  EXPECT_TRUE(is_left_open(call(admin::kDrainHost, request)));
+  pb::DetachRequest detach;
+  detach.add_names("d");
+  EXPECT_EQ(unwrap(call(admin::kDetach, detach)).outcomes(0).code(), 0);
+  detach.set_force(true);
+  EXPECT_EQ(unwrap(call(admin::kDetach, detach)).outcomes(0).code(),
+            static_cast<uint32_t>(Code::kUndecided));
+}
+
+TEST_P(ChangedHolders, ARemovalThatNoNodeHasShouldNotBeCalledDoneAndThenLost) {
+  for (sim::Member* node : nodes()) node->process.cut_power();
+  world.run_for(5s);
+  give_up(a);
+  lose_etcd_and_start({b, c});
+  ASSERT_EQ(recover(), "");
+  expect_to_fail("a removal that has succeeded outlasts a recovery",
+                 store.records(meta::nodes()).size() == 2);
 }
 
 TEST_P(ChangedHolders, TheOldCopyOfOneOfTwoNodesIsNotTakenOnceAnotherHasStoodIn) {
@@ -346,12 +467,81 @@ TEST_P(ChangedHolders, TheOldCopyOfOneOfTwoNodesIsNotTakenOnceAnotherHasStoodIn)
   world.run(stage.process, stage.admin.call(admin::kRemoveNode, removal));
   world.run_for(2s);
   b->process.cut_power();
-  join();
+  sim::Member* d = join();
   world.run_for(10s);
   ASSERT_TRUE(commit("late"));
   lose_etcd_and_start({b});
+  EXPECT_THAT(recover(), HasSubstr("has seen later changes"));
+  EXPECT_EQ(store.revision(), 1);
+  start({d});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+}
+
+TEST_P(ChangedHolders, NothingCountsOnAStandInBeforeTheMemoSaysSo) {
+  c->process.cut_power();
+  world.run_for(5s);
+  give_up(c);
+  world.run_for(2s);
+  b->process.cut_power();
+  manager->process.offload_latency = {20s, 20s};
+  cluster.add(sim::Role::kNode);
+  for (int tries = 0; !commit("late"); world.run_for(100ms)) ASSERT_LT(++tries, 1000);
+  lose_etcd_and_start({b});
+  EXPECT_THAT(recover(), HasSubstr("has seen later changes"));
+}
+
+TEST_P(ChangedHolders, NorIsTheOldCopyOfNodesThatWereGivenUp) {
+  for (sim::Member* node : {b, c}) node->process.cut_power();
+  world.run_for(5s);
+  for (const sim::Member* node : {b, c}) give_up(node);
+  world.run_for(2s);
+  ASSERT_TRUE(commit("late"));
+  lose_etcd_and_start({b, c});
+  EXPECT_THAT(recover(), HasSubstr("has seen later changes"));
+  start({a});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+}
+
+TEST_P(ChangedHolders, AnOldCopyShouldNotBeTakenThoughAllWhoKnewBetterAreLost) {
+  for (sim::Member* node : {b, c}) node->process.cut_power();
+  world.run_for(5s);
+  for (const sim::Member* node : {b, c}) give_up(node);
+  world.run_for(2s);
+  ASSERT_TRUE(commit("late"));
+  reinstall_manager();
+  lose_etcd_and_start({b, c});
   recover();
-  expect_to_fail("a recovery is refused while two holders are silent", store.revision() == 1);
+  expect_to_fail("the recovery is refused", store.revision() == 1);
+}
+
+TEST_P(ChangedHolders, ADamagedMemoHoldsUpNoRecovery) {
+  ASSERT_TRUE(commit("late"));
+  cut_power();
+  ASSERT_FALSE(manager->memo.empty());
+  manager->memo.back() = '\x7f';
+  lose_etcd_and_start({a, b});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+}
+
+class TwoManagers : public ChangedHolders {
+ protected:
+  TwoManagers() : ChangedHolders(/*managers=*/2) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoManagers, testing::Values(1));
+
+TEST_P(TwoManagers, OneThatKnowsNothingAsksForTheOthersMemo) {
+  for (sim::Member* node : {b, c}) node->process.cut_power();
+  world.run_for(5s);
+  for (const sim::Member* node : {b, c}) give_up(node);
+  world.run_for(2s);
+  reinstall_manager();
+  sim::Member* other = cluster.members(sim::Role::kManager)[1];
+  lose_etcd_and_start({b, c, other});
+  EXPECT_THAT(recover(), HasSubstr(other->name()));
+  EXPECT_EQ(store.revision(), 1);
 }
 
 using Serials = ChangedHolders;
@@ -435,6 +625,7 @@ TEST_P(AnyHolders, ARecoveryGivesEveryCommitThatCountedOrElseTwoDomainsAreSilent
   for (sim::Member* node : nodes()) {
     for (sim::Drive* file : node->files()) drives.emplace_back(file, file->save());
   }
+  const std::string memo = manager->memo;
   for (uint32_t set = 1; set < 1U << nodes().size(); ++set) {
     Members up;
     std::string silent;
@@ -450,6 +641,7 @@ TEST_P(AnyHolders, ARecoveryGivesEveryCommitThatCountedOrElseTwoDomainsAreSilent
     SCOPED_TRACE("silent:" + silent);
     cut_power();
     for (const auto& [file, saved] : drives) file->restore(saved);
+    manager->memo = memo;
     lose_etcd_and_start(up);
     TaskGroup command(stage.env);
     const Promise<pb::RecoverReply> reply;
