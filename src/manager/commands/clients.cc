@@ -160,11 +160,12 @@ Task<> require_host(Context& context, std::string name) {
 }
 
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
-                      std::function<void(pb::Disk&)> edit) {
+                      std::function<void(pb::Disk&)> edit, const meta::Transaction* guard) {
   pb::Disk disk = present.record;
   edit(disk);
   if (disk.SerializeAsString() == present.record.SerializeAsString()) co_return true;
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  if (guard != nullptr) transaction.include(*guard);
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   if (!co_await transaction.commit()) co_return false;
@@ -173,7 +174,7 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
 }
 
 Task<bool> try_set(Context& context, meta::Versioned<pb::Disk> present,
-                   std::function<void(pb::Disk&)> edit) {
+                   std::function<void(pb::Disk&)> edit, const meta::Transaction* guard) {
   const auto needs_no_edit = [&](const pb::Disk& earlier) {
     pb::Disk edited = earlier;
     try {
@@ -185,7 +186,7 @@ Task<bool> try_set(Context& context, meta::Versioned<pb::Disk> present,
   };
   const meta::Key<pb::Disk> key = meta::disks() / present.record.id();
   if (co_await was_done_before(context, key, present.revision, needs_no_edit)) co_return true;
-  co_return co_await try_change(context, std::move(present), std::move(edit));
+  co_return co_await try_change(context, std::move(present), std::move(edit), guard);
 }
 
 Task<std::vector<ProbeResult>> find_clients(Context& context, pb::ClientsQuery query) {

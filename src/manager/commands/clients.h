@@ -35,11 +35,12 @@ Task<> require_host(Context& context, std::string name);
 
 // Commits `edit` of the record, if that changes it. Returns false if it lost a race.
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
-                      std::function<void(pb::Disk&)> edit);
+                      std::function<void(pb::Disk&)> edit,
+                      const meta::Transaction* guard = nullptr);
 
 // Likewise for a setting, which a repeat of the command does not make again: see repeats.h.
 Task<bool> try_set(Context& context, meta::Versioned<pb::Disk> present,
-                   std::function<void(pb::Disk&)> edit);
+                   std::function<void(pb::Disk&)> edit, const meta::Transaction* guard = nullptr);
 
 // For each entry, what its host says. Nothing for a host that does not answer soon.
 using ProbeResult = std::optional<pb::Whereabouts::Answer>;

@@ -6,6 +6,7 @@
 #include "manager/commands/lookup.h"
 #include "manager/commands/repeats.h"
 #include "protocol/meta/lifecycle.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::manager {
 namespace {
@@ -13,6 +14,21 @@ namespace {
 Task<> refuse_temporary(meta::Reader& reader, uint64_t intent, std::string path) {
   if (!co_await reader.get(meta::temporaries() / intent)) co_return;
   throw Error(Code::kInvalid, "{} belongs to an import or an export, and goes with it", path);
+}
+
+// An erasure looks for what is protected once it has closed the tenant, and never again.
+Task<> expect_lasting_tenant(meta::Reader& reader, meta::Transaction& transaction,
+                             std::string path) {
+  const std::string name(meta::tenant_of(path));
+  if (name == meta::kDefaultTenantName) co_return;
+  const auto [tenant, revision] = co_await meta::find_tenant(reader, name);
+  if (tenant.closed()) {
+    throw Error(Code::kBusy,
+                "tenant {0} is being removed. If that was interrupted and it is to stay, run "
+                "`millpond tenant rm {0}` without --erase, which keeps a tenant that has disks",
+                name);
+  }
+  transaction.expect(meta::tenants() / name, revision);
 }
 
 Task<bool> try_protect_disk(Context& context, const pb::Disk& seen, bool wanted) {
@@ -25,8 +41,11 @@ Task<bool> try_protect_disk(Context& context, const pb::Disk& seen, bool wanted)
                 "--keep`",
                 seen.name());
   }
-  co_return co_await try_set(context, present,
-                             [wanted](pb::Disk& disk) { disk.set_is_protected(wanted); });
+  meta::Transaction guard(context.meta);
+  if (wanted && !present.record.is_protected())
+    co_await expect_lasting_tenant(reader, guard, present.record.name());
+  co_return co_await try_set(
+      context, present, [wanted](pb::Disk& disk) { disk.set_is_protected(wanted); }, &guard);
 }
 
 Task<bool> try_protect_snapshot(Context& context, const SeenSnapshot& seen, bool wanted) {
@@ -38,6 +57,7 @@ Task<bool> try_protect_snapshot(Context& context, const SeenSnapshot& seen, bool
   const auto present = co_await reader.get(key);
   if (present.has_value() == wanted) co_return true;
   if (wanted) co_await refuse_temporary(reader, seen.snapshot.intent(), seen.path);
+  if (wanted) co_await expect_lasting_tenant(reader, transaction, seen.path);
   transaction.expect(key, present ? present->revision : 0);
   pb::Protection protection;
   protection.set_disk(seen.snapshot.disk());

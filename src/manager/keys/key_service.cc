@@ -1,8 +1,10 @@
 #include "manager/keys/key_service.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "manager/health/problems.h"
+#include "manager/keys/unused_keys.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/keys/methods.h"
 
@@ -288,6 +290,13 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
   if (request.asks_for_tenants()) {
     co_await look_for_customers();
     request.set_has_tenants(has_customers());
+    if (const auto names = co_await forgotten_tenants(meta_); !names.empty()) {
+      throw Error(Code::kInvalid,
+                  "the nodes have keys of tenants that a forced recovery may have forgotten, and "
+                  "only the present master key opens their backups. Restore what you need, and "
+                  "then run `millpond tenant rm NAME --erase` for {}",
+                  fmt::join(names, ", "));
+    }
   }
   co_return request;
 }

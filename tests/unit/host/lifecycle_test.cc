@@ -7,6 +7,7 @@
 #include "protocol/keys/table.h"
 #include "protocol/meta/tenants.h"
 #include "unit/host/clients_site.h"
+#include "unit/host/going_back.h"
 
 namespace millpond::host {
 namespace {
@@ -79,7 +80,15 @@ class Lifecycle : public ClientsSite {
     request.set_name("acme");
     co_return (co_await attempt(stage.admin.call(admin::kEraseTenant, request))).has_value();
   }
-  bool bar_key_replacement() {
+  Task<bool> protect_after(Duration delay, std::string name) {
+    co_await stage.env.sleep(delay);
+    pb::ProtectRequest request;
+    request.add_names(name);
+    request.set_is_protected(true);
+    co_return (co_await stage.admin.call(admin::kProtect, request)).outcomes(0).code() == 0;
+  }
+  bool bar_key_replacement() { return command(keys::kCheckMasterKey, replacement()).has_tenants(); }
+  pb::MasterKeyCheck replacement() {
     pb::MasterKeyCheck question;
     question.set_master(cluster.store()
                             .records(meta::Prefix<pb::Cluster>{meta::cluster_key().text})
@@ -87,7 +96,7 @@ class Lifecycle : public ClientsSite {
                             .keystore()
                             .master());
     question.set_asks_for_tenants(true);
-    return command(keys::kCheckMasterKey, question).has_tenants();
+    return question;
   }
   Result<pb::ErasureReport> erase_acme() {
     pb::EraseTenantRequest request;
@@ -255,6 +264,50 @@ TEST_P(Lifecycle, OnlyAKeyThatNoTenantHasHadGivesWayToAReplacementOfTheMasterKey
   commit.add_erases((meta::tenants() / "acme").text);
   cluster.store().commit_now(commit);
   EXPECT_FALSE(bar_key_replacement());
+}
+
+TEST_P(Lifecycle, TheKeyOfATenantThatAForcedRecoveryForgotGoesOnlyByName) {
+  const sim::MemoryStore::Copy before = cluster.store().save();
+  const std::string entry = add_acme();
+  const std::string name = fmt::format("forgotten-{:08x}", record("acme:golden").tenant());
+  go_back_to(stage, before, Hosts::kRestart);
+  world.run_for(10s);
+  command(admin::kResumeDeletion, {});
+  const auto answer = try_command(keys::kCheckMasterKey, replacement());
+  ASSERT_FALSE(answer);
+  EXPECT_THAT(answer.error().what(), HasSubstr(name));
+  world.run_for(10s);
+  EXPECT_GT(pools_with(entry), 0);
+  pb::EraseTenantRequest erasure;
+  erasure.set_name(name);
+  command(admin::kEraseTenant, erasure);
+  EXPECT_EQ(pools_with(entry), 0);
+  EXPECT_FALSE(bar_key_replacement());
+}
+
+TEST_P(Lifecycle, AProtectionComesBeforeAllOfAnErasureOrNotAtAll) {
+  constexpr Duration kLead = 20ms;
+  for (const char* name : {"acme:other", "acme:golden@v1"}) {
+    int erasures = 0;
+    int protections = 0;
+    for (Duration delay = 0ms; erasures < 3; delay += 4ms) {
+      if (cluster.store().records(meta::tenants()).empty()) {
+        add_acme();
+        create("acme:other");
+      }
+      std::vector<Task<bool>> both;
+      both.push_back(erase_acme_after(kLead));
+      both.push_back(protect_after(delay, name));
+      const std::vector<bool> done = world.run(stage.process, gather(stage.env, std::move(both)));
+      ASSERT_NE(done[0], done[1]) << name << " " << in_ms(delay);
+      ++(done[0] ? erasures : protections);
+      if (done[0]) continue;
+      ASSERT_FALSE(cluster.store().records(meta::tenants()).at(0).closed()) << in_ms(delay);
+      ASSERT_EQ(open(2, "acme:golden@v1")->read(0), 7);
+      ASSERT_EQ(protect(name, false), "");
+    }
+    EXPECT_GT(protections, 0);
+  }
 }
 
 TEST_P(Lifecycle, AnErasureIsRefusedWhileAnotherTenantReadsItsImage) {
