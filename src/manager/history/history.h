@@ -11,8 +11,8 @@
 #include <optional>
 
 #include "manager/history/holder.h"
-#include "manager/history/memo_keeper.h"
 #include "manager/membership/notaries.h"
+#include "manager/store/memo_keeper.h"
 #include "manager/store/voters.h"
 #include "protocol/admin/admin.pb.h"
 #include "protocol/cluster/directory.h"

@@ -1,1 +1,1 @@
-millpond_library(manager_recovery manager_commands manager_history manager_membership protocol_admin)
+millpond_library(manager_recovery manager_commands manager_membership protocol_admin)

@@ -15,8 +15,8 @@
 #include <vector>
 
 #include "manager/commands/requesters.h"
-#include "manager/history/memo_keeper.h"
 #include "manager/membership/liveness.h"
+#include "manager/store/memo_keeper.h"
 #include "manager/store/watched_store.h"
 #include "protocol/admin/recovery.h"
 #include "runtime/io/sync.h"

@@ -27,7 +27,7 @@ struct Options {
   // Whether an earlier run has called `note_founded`, which it does once it has found a cluster.
   bool was_founded = false;
   std::function<void()> note_founded{};
-  // See manager/history/memo_keeper.h.
+  // See manager/store/memo_keeper.h.
   std::string memo{};
   std::function<void(const std::string&)> store_memo{};
   MasterKeySource master_key{};  // required

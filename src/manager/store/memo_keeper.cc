@@ -1,4 +1,4 @@
-#include "manager/history/memo_keeper.h"
+#include "manager/store/memo_keeper.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
