@@ -1,7 +1,5 @@
 #include "host/disk/read_queue.h"
 
-#include "runtime/base/prefetch.h"
-
 #include "runtime/base/probe.h"
 #include "storage/pool/gathering.h"
 
@@ -60,8 +58,6 @@ void ReadQueue::close() {
 }
 
 bool ReadQueue::try_add(uint64_t offset, uint32_t length, nbd::Ticket ticket) {
-  static const bool k = xknob("K_DISK");
-  if (k) prefetch(&disk_, sizeof disk_);
   const Reading& reading = disk_.reading_;
   pool::Client& pool = disk_.context_.pool;
   if (!disk_.admission_gate_.reads_are_free() || !disk_.has_lease() ||

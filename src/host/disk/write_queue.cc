@@ -1,7 +1,5 @@
 #include "host/disk/write_queue.h"
 
-#include "runtime/base/prefetch.h"
-
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -21,8 +19,6 @@ bool WriteQueue::Run::is_full() const {
 }
 
 bool WriteQueue::try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket) {
-  static const bool k = xknob("K_DISK");
-  if (k) prefetch(&disk_, sizeof disk_);
   if (!disk_.suits_a_run(data.size())) return false;
   if (tasks_.empty()) tasks_.spawn(keep_answering());
   if (runs_.empty() || !runs_.back()->is_open ||

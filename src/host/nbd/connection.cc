@@ -1,7 +1,5 @@
 #include "host/nbd/connection.h"
 
-#include "runtime/base/prefetch.h"
-
 #include <spdlog/spdlog.h>
 
 #include "host/nbd/request.h"
@@ -214,13 +212,6 @@ Task<> Connection::receive() {
     between_requests_ = true;
     if (paused_) pause_changed_.notify_all();
     while (paused_ || !stream_->has(sizeof(Request))) co_await next_chance();
-    static const bool k = xknob("K_DISK");
-    if (k) {
-      prefetch(this, sizeof *this);
-      prefetch(ticketed_.data(), 128);
-      prefetch(free_places_.data(), 1);
-      prefetch(export_, 512);
-    }
     between_requests_ = false;
     const auto request = load<Request>(stream_->take_in_place(sizeof(Request)));
     if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");

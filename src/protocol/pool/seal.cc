@@ -1,7 +1,5 @@
 #include "protocol/pool/seal.h"
 
-#include "runtime/base/prefetch.h"
-
 #include <algorithm>
 
 #include "protocol/pool/lost_sectors.h"
@@ -69,15 +67,6 @@ bool is_intact(Address address, Seal seal, ByteSpan data) {
 
 bool is_intact(Address address, const SealedRun& run) {
   for (uint32_t i = 0; i < run.count(); ++i) {
-    static const bool k = xknob("K_CRC");
-    if (k) {
-      if (i == 0) {
-        prefetch(run.seals.data(), run.seals.size());
-        prefetch(run.data.data(), run.start(1));
-      }
-      if (i + 1 < run.count())
-        prefetch(run.data.data() + run.start(i + 1), run.start(i + 2) - run.start(i + 1));
-    }
     if (!is_intact(address + i, run.seal(i), run.block(i))) return false;
   }
   return true;

@@ -1,7 +1,5 @@
 #include "runtime/base/spares.h"
 
-#include "runtime/base/prefetch.h"
-
 #include <array>
 #include <new>
 #include <utility>
@@ -86,30 +84,15 @@ struct Closer {
 
 }  // namespace
 
-static bool none() {
-  static const bool k = xknob("K_NOSP");
-  return k;
-}
-#define kNone none()
-static const bool kPre = xknob("K_SPRE");
 void* take(size_t size) {
   ++shelves.counts.taken;
-  if (kNone) return ::operator new(size);
   const size_t grade = grade_of(size);
-  if (grade < kGrades && shelves.spares[grade] != nullptr) {
-    void* p = shelves.pop(grade);
-    if (kPre) {
-      __builtin_prefetch(shelves.spares[grade], 1);
-      prefetch(p, std::min<size_t>(size, 512));
-    }
-    return p;
-  }
+  if (grade < kGrades && shelves.spares[grade] != nullptr) return shelves.pop(grade);
   ++shelves.counts.from_heap;
   return ::operator new(grade < kGrades ? size_of(grade) : size);
 }
 
 void give(void* memory, size_t size) {
-  if (kNone) return ::operator delete(memory);
   const size_t grade = grade_of(size);
   if (grade >= kGrades || (shelves.room < size_of(grade) && !make_room(size_of(grade)))) {
     return ::operator delete(memory);

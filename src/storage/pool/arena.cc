@@ -1,7 +1,5 @@
 #include "storage/pool/arena.h"
 
-#include "runtime/base/prefetch.h"
-
 #include <algorithm>
 
 #include "runtime/base/pages.h"
@@ -44,7 +42,6 @@ Slab::Slab(uint32_t blocks, Keeps kind)
     : capacity(blocks), keeps(kind), extents(slots_for(blocks, kind)), ghosts(blocks) {
   extents.clear();
   memory = allocate_pages(bound_at(*this, slots_for(blocks, kind) + 1));
-  if (xknob("K_CRC")) madvise(memory.mutable_data(), memory.size(), MADV_POPULATE_WRITE);
   for (size_t at = 0; at < memory.size(); at += kBlockBytes) memory.mutable_data()[at] = 0;
   std::fill(memory.mutable_data() + bound_at(*this, 0), memory.mutable_data() + memory.size(), 0);
 }
