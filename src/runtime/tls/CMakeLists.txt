@@ -1,2 +1,6 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 millpond_library(runtime_tls runtime_os runtime_rpc absl::strings OpenSSL::SSL)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(IPSEC_MB IPSec_MB REQUIRED)
+  target_link_libraries(runtime_tls PRIVATE ${IPSEC_MB})
+endif()

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "runtime/io/env.h"
+#include "runtime/tls/openssl.h"
 #include "runtime/tls/records.h"
 
 namespace millpond::tls {

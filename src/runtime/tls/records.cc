@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/tls/openssl.h"
+
 namespace millpond::tls {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr uint8_t kHandshake = 22;
 constexpr uint8_t kData = 23;
 
 constexpr size_t kHeaderBytes = 5;
-constexpr size_t kTagBytes = 16;
+constexpr size_t kTagBytes = Gcm::kTagBytes;
 constexpr size_t kMostContentBytes = 16 * kKiB;
 // The content's type is encrypted with it.
 constexpr size_t kOverheadBytes = kHeaderBytes + 1 + kTagBytes;
@@ -42,19 +44,17 @@ void expand(Secret secret, std::string label, std::span<uint8_t> to) {
 
 }  // namespace
 
-Cipher::Cipher(const Secret& secret, bool encrypts)
-    : secret_(secret), encrypts_(encrypts), context_(EVP_CIPHER_CTX_new()) {
+Cipher::Cipher(const Secret& secret, bool encrypts) : secret_(secret), encrypts_(encrypts) {
   derive_key();
 }
 
 Cipher::~Cipher() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
 void Cipher::derive_key() {
-  std::array<uint8_t, 16> key{};
+  Gcm::Key key{};
   expand(secret_, "key", key);
   expand(secret_, "iv", iv_);
-  CHECK(EVP_CipherInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr,
-                          encrypts_ ? 1 : 0) == 1);
+  gcm_ = Gcm::make(key, encrypts_);
   OPENSSL_cleanse(key.data(), key.size());
   number_ = 0;
 }
@@ -68,27 +68,7 @@ void Cipher::begin(ByteSpan header) {
   std::array nonce = iv_;
   for (size_t i = 0; i < sizeof number_; ++i) nonce[nonce.size() - 1 - i] ^= number_ >> (8 * i);
   ++number_;
-  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) == 1);
-  pass(header, nullptr);
-}
-
-void Cipher::pass(ByteSpan from, uint8_t* to) {
-  int count = 0;
-  CHECK(EVP_CipherUpdate(context_.get(), to, &count, from.data(), static_cast<int>(from.size())));
-}
-
-void Cipher::sign(uint8_t* tag) {
-  int count = 0;
-  CHECK(EVP_CipherFinal_ex(context_.get(), tag, &count) == 1);
-  CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
-}
-
-bool Cipher::verify(ByteSpan tag) {
-  std::array<uint8_t, kTagBytes> copy{};
-  std::ranges::copy(tag, copy.begin());
-  int count = 0;
-  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, copy.data()) == 1 &&
-         EVP_CipherFinal_ex(context_.get(), copy.data(), &count) == 1;
+  gcm_->begin(nonce, header);
 }
 
 Bytes Sealer::seal(std::span<const iovec> pieces, size_t size) {
@@ -201,7 +181,7 @@ void Opener::open_record(ByteSpan body, size_t wanted) {
   uint8_t* const content = plain_.mutable_data() + end_;
   cipher_.begin(header_);
   cipher_.pass(body.first(count), content);
-  if (!cipher_.verify(body.last(kTagBytes))) count = 0;
+  if (!cipher_.verify(body.data() + count)) count = 0;
   while (count > 0 && content[count - 1] == 0) --count;  // padding
   if (count == 0) {
     state_ = State::kBroken;

@@ -5,14 +5,13 @@
 // direction is an object that any one thread at a time may use.
 #pragma once
 
-#include <openssl/evp.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <vector>
 
 #include "runtime/base/bytes.h"
-#include "runtime/tls/openssl.h"
+#include "runtime/tls/gcm.h"
 
 namespace millpond::tls {
 
@@ -26,9 +25,9 @@ class Cipher {
 
   // A record is begin(), any number of pass(), and then sign() or verify().
   void begin(ByteSpan header);
-  void pass(ByteSpan from, uint8_t* to);
-  void sign(uint8_t* tag);
-  bool verify(ByteSpan tag);
+  void pass(ByteSpan from, uint8_t* to) { gcm_->pass(from, to); }
+  void sign(uint8_t* tag) { gcm_->sign(tag); }
+  bool verify(const uint8_t* tag) { return gcm_->verify(tag); }
   void change_key();
 
  private:
@@ -36,9 +35,9 @@ class Cipher {
 
   Secret secret_;
   const bool encrypts_;
-  std::array<uint8_t, 12> iv_{};
+  Gcm::Nonce iv_{};
   uint64_t number_ = 0;
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  std::unique_ptr<Gcm> gcm_;
 };
 
 class Sealer {
