@@ -28,6 +28,22 @@ def task(pid: int, thread: int | None = None) -> Task:
     )
 
 
+class Cores(NamedTuple):
+    idle_seconds: float
+    stolen_seconds: float
+
+
+def own_cores() -> Cores:
+    """Summed over the cores that this process may use."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    ticks = [list(map(int, counts)) for name, *counts in lines if name in names]
+    return Cores(
+        idle_seconds=sum(core[3] + core[4] for core in ticks) / TICKS,
+        stolen_seconds=sum(core[7] for core in ticks) / TICKS,
+    )
+
+
 class Device(NamedTuple):
     reads: int = 0  # before the kernel merged any
     read_bytes: int = 0

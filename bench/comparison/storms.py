@@ -13,6 +13,8 @@ import time
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
+from procfs import Cores, own_cores
+
 from .conditions import Conditions, add_conditions
 from .rows import DESKTOPS_PER_HOST, report_of_storm
 from .stores import Ceph, Millpond, Store
@@ -20,10 +22,11 @@ from .tools import MIB, REPOSITORY, Failure, build_floor, run
 from .vitastor import Vitastor
 
 WORKLOADS = ["synthetic", "unordered", "recorded", "mornings", "old"]
-HEADING = ["storm", "write", "read", "lag", "cpu", "net", "dev", "rest", "fetch", "desk", "wait"]
-HEADING.append("asked")
+HEADING = ["storm", "write", "read", "lag", "cpu", "cores", "net", "dev", "rest", "fetch", "desk"]
+HEADING += ["wait", "asked"]
 LEGEND = """\
 write, read: p50/p99 ms. lag: the client's p99. cpu: us a request, host/node/client.
+cores: idle during the storm/taken by the hypervisor.
 net: bytes a guest byte/sent a written. dev: written a written, in the storm/in all. rest: s.
 fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s.
 asked: requests to nodes that a desktop waited for, if hosts count them."""
@@ -97,6 +100,7 @@ def row_of(name: str, report: Any) -> list[str]:
         cell(reads["p50_ms"], reads["p99_ms"]),
         cell(tally["lag"]["p99_ms"]),
         cell(cpu.get("host", 0), cpu.get("node", cpu.get("osd", 0)), cpu["client"]),
+        cell(report["idle_cores"], report["stolen_cores"]),
         cell(report["network_per_guest_byte"], report["sent_per_written"]),
         cell(report["device_writes_per_written"], report["write_amplification"]),
         cell(report.get("settle_seconds", 0)),
@@ -139,11 +143,21 @@ def floor_row(floor: Path, seconds: int, report: Any) -> list[str]:
 def reports_of(
     storm: Storm, store: Store, conditions: Conditions, seconds: int
 ) -> Iterator[tuple[str, Any]]:
+    samples: list[tuple[float, Cores]] = []
+
     def follow(progress: str) -> None:
+        if progress.startswith(("storm: booting", "storm: detaching the desktops")):
+            samples.append((time.monotonic(), own_cores()))
         if progress.startswith("storm: attaching the desktops"):
             conditions.cap_links()
         elif progress.startswith("storm: detaching the desktops"):
             conditions.lift_caps()
+
+    def storm_with(flags: list[str]) -> Any:
+        report = report_of_storm(store, flags, follow)
+        (began, before), (ended, after) = samples[-2:]
+        idle, stolen = ((last - first) / (ended - began) for first, last in zip(before, after))
+        return report | {"idle_cores": idle, "stolen_cores": stolen}
 
     workload = "recorded" if storm.workload in MORNINGS else storm.workload
     size = [f"--workload={workload}", f"--desktops={storm.desktops}", f"--seconds={seconds}"]
@@ -157,7 +171,7 @@ def reports_of(
         own += ["--fill=0"] * (storm.workload == "old")
     with store.running(sized + ["--old"] * (storm.workload == "old")):
         if storm.workload not in MORNINGS:
-            yield storm.name(), report_of_storm(store, [*size, *own, "--keep"], follow)
+            yield storm.name(), storm_with([*size, *own, "--keep"])
             return
         for name, morning in MORNINGS[storm.workload].items():
             if name and storm.workload == "old":
@@ -167,7 +181,7 @@ def reports_of(
             if name:
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
-            yield f" {name}" if name else storm.name(), report_of_storm(store, flags, follow)
+            yield f" {name}" if name else storm.name(), storm_with(flags)
 
 
 def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]:
