@@ -27,6 +27,11 @@ bool keeps_reads_waiting(const Health& health, Time now) {
   return now < health.queues_until[std::to_underlying(Lane::kSmall)];
 }
 
+void expect_wait(Health& health, Time now, Duration wait) {
+  health.last_wait = wait;
+  health.last_wait_until = now + 2 * wait;
+}
+
 // If all hosts left a busy node at once, its link would idle and the next one's would overfill. So
 // only a part of its reads goes to the other copy: more, the longer its queue.
 bool should_relieve(Peers& peers, NodeId node, NodeId other) {
@@ -209,6 +214,19 @@ void CopyReader::rank(Nodes& nodes, Address address) {
       may_relieve(nodes[1], nodes[0])) {
     std::swap(nodes[0], nodes[1]);
   }
+  // A node that has the last copies of other blocks cannot be left, so its queue can grow to
+  // seconds. It gets nothing that another can serve sooner, whatever has been held against that
+  // one.
+  const Duration wait = expected_wait(nodes[0]);
+  if (wait < hedging_.late()) return;
+  const auto sooner = std::ranges::find_if(
+      nodes, [&](NodeId node) { return peers_.is_up(node) && 2 * expected_wait(node) < wait; });
+  if (sooner != nodes.end()) std::rotate(nodes.begin(), sooner, sooner + 1);
+}
+
+Duration CopyReader::expected_wait(NodeId node) {
+  const Health& health = peers_.health(node);
+  return peers_.env().now() < health.last_wait_until ? health.last_wait : 0ns;
 }
 
 int CopyReader::doubt(NodeId node) {
@@ -233,7 +251,10 @@ Time CopyReader::next_look(const Ask& ask) const {
 void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
   const Time now = peers_.env().now();
   if (now - asked < kQueuedFrom) return;
-  peers_.health(node).queues_until.at(std::to_underlying(lane)) = now + kQueueRemembered;
+  Health& health = peers_.health(node);
+  health.queues_until.at(std::to_underlying(lane)) = now + kQueueRemembered;
+  if (lane == Lane::kSmall && now - asked > expected_wait(node))
+    expect_wait(health, now, now - asked);
 }
 
 // With the budget spent, a read is not late if its connection has brought answers `since` the last
@@ -242,7 +263,9 @@ void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
 // node's.
 bool CopyReader::is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since) {
   note_wait(ask.lane(), node, asked);
-  if (hedging_.has_credit() || !peers_.is_up(node)) return false;
+  if (!peers_.is_up(node)) return false;
+  if (next != node && peers_.env().now() - asked < expected_wait(next)) return true;
+  if (hedging_.has_credit()) return false;
   const Time busy_until = peers_.health(next).queues_until.at(std::to_underlying(ask.lane()));
   const bool had_time_to_show = since - asked >= kQueuedFrom;
   if (had_time_to_show && peers_.is_sound(next) && peers_.env().now() > busy_until) return false;
@@ -318,6 +341,7 @@ void CopyReader::note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Ti
   last_answers_.at(std::to_underlying(ask.lane())) = {now, now - asked};
   if (ask.lane() != Lane::kSmall || nodes.empty()) return health.reads.succeeded(now);
   hedging_.note_answer(now, now - asked);
+  expect_wait(health, now, now - asked);
   // One stall would otherwise hide another copy's slowness for dozens of reads.
   health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
   const NodeId other = nodes.front() == node ? nodes.back() : nodes.front();

@@ -84,6 +84,7 @@ class CopyReader {
   Nodes members_of(GroupId group);
   void rank(Nodes& nodes, Address address);
   int doubt(NodeId node);
+  Duration expected_wait(NodeId node);
   Time next_look(const Ask& ask) const;
   void note_wait(Lane lane, NodeId node, Time asked);
   bool is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since);
@@ -92,7 +93,7 @@ class CopyReader {
   bool conclude(Answers& answers, const SealedBlocks& blocks, Address address, uint32_t count);
   std::vector<Request> divide(Batch& batch, std::span<const size_t> wanted);
   Task<> ask_and_give(Batch& batch, Request request, Taker take);
-  Task<> ask_next_copies(Batch& batch, std::span<const size_t> wanted);
+  Task<> ask_next_copies(Batch& batch, std::span<const size_t> wanted, bool& has_ended);
   Task<> ask_or_hedge(Batch& batch, NodeId node, std::span<const size_t> wanted);
   Task<> ask_for_steps(Ask ask, NodeId node, std::vector<Step> steps, std::vector<SealedRun>& runs);
   void note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Time asked);

@@ -99,13 +99,14 @@ std::vector<CopyReader::Request> CopyReader::divide(Batch& batch, std::span<cons
   return requests;
 }
 
-Task<> CopyReader::ask_next_copies(Batch& batch, std::span<const size_t> wanted) {
+Task<> CopyReader::ask_next_copies(Batch& batch, std::span<const size_t> wanted, bool& has_ended) {
   const std::vector<Request> requests = divide(batch, wanted);
   std::vector<Task<>> tasks;
   tasks.reserve(requests.size());
   for (const Request& each : requests)
     tasks.push_back(ask_or_hedge(batch, each.node, each.indices));
   co_await run_all(peers_.env(), std::move(tasks));
+  has_ended = true;
 }
 
 // Any answer ends it, even one with bad blocks: only an ordinary read has those mended.
@@ -120,12 +121,14 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
 
   ++batch.requests;
   std::vector<SealedRun> runs;
+  bool has_hedge_ended = false;
   HedgedCalls calls(env, hedging_);
   calls.start(ask_for_steps(ask, node, std::move(steps), runs));
   const auto has_next_copy = [&](size_t index) { return !batch.unasked[index].empty(); };
   const auto hedged = std::ranges::find_if(wanted, has_next_copy);
   const NodeId next = hedged == wanted.end() ? node : batch.unasked[*hedged].front();
-  if (hedged == wanted.end()) co_await calls.wait_for_turn(kPatienceWithLastCopy);
+  if (hedged == wanted.end())
+    co_await calls.wait_for_turn(kPatienceWithLastCopy + expected_wait(node));
   const Time asked = env.now();
   const bool is_worth_a_wait = peers_.is_up(node) || !peers_.is_up(next);
   for (Time since = asked; is_worth_a_wait && calls.are_running();) {
@@ -135,10 +138,15 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
   if (runs.empty()) {
     probe("pool.hedged_batch");
     const bool is_late = calls.are_running();
-    calls.start(ask_next_copies(batch, wanted));
-    co_await calls.wait_until(kNever);
+    calls.start(ask_next_copies(batch, wanted, has_hedge_ended));
     const auto is_read = [&](size_t index) { return batch.runs[index].count() > 0; };
-    if (is_late && runs.empty() && std::ranges::all_of(wanted, is_read)) note_late(node);
+    // One copy's failure must not end the wait for the last, which would then be asked twice.
+    while (runs.empty() && !has_hedge_ended) co_await calls.wait_until(kNever);
+    if (runs.empty() && std::ranges::all_of(wanted, is_read)) {
+      if (is_late) note_late(node);
+    } else if (calls.are_running() && runs.empty() && peers_.is_up(node) && !peers_.is_up(next)) {
+      co_await calls.wait_until(kNever);
+    }
   }
   for (size_t i = 0; i < runs.size(); ++i) {
     if (runs[i].count() > 0) batch.runs[wanted[i]] = std::move(runs[i]);

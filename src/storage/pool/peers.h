@@ -24,6 +24,9 @@ struct Health {
   Standing writes{250ms, 4s};
   Duration read_latency = 0ns;  // a moving average, of small reads
   uint32_t late_reads = 0;      // in a row
+  // What its latest small read waited. Until then, the next is expected to wait as long.
+  Duration last_wait = 0ns;
+  Time last_wait_until = Time::min();
   // By lane. Until then it counts as busy, since it has kept a read waiting.
   std::array<Time, 3> queues_until{Time::min(), Time::min(), Time::min()};
   Time full_until = Time::min();
