@@ -1,6 +1,8 @@
 #include "runtime/os/endpoint.h"
 
 #include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/un.h>
 
 #include <array>
@@ -30,6 +32,13 @@ bool is_port(std::string_view text) {
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
   return error == std::errc() && end == text.end();
+}
+
+// Afterwards would be too late: a connection that begins under BBR stays paced, whatever takes its
+// place. Reno would pace it by a round trip that delayed acknowledgements make milliseconds long.
+void leave_unpaced(const Descriptor& socket) {
+  constexpr std::string_view kUnpaced = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
 }
 
 }  // namespace
@@ -75,7 +84,9 @@ Endpoint Endpoint::far_end(int socket) {
 // outgoing connection that happened to be given it.
 Descriptor Endpoint::make_socket() const {
   Descriptor fd(::socket(family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (fd) set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!fd) return fd;
+  set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (is_tcp() && is_loopback()) leave_unpaced(fd);
   return fd;
 }
 

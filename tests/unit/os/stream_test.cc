@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <grp.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -190,6 +192,16 @@ LOOP_TEST(Streams, SendNoFasterThanTheirPace) {
   co_await server->read(4 * kMiB);
   // Not the whole half second: the kernel lets a connection's first packets go unpaced.
   EXPECT_GE(env.now() - began, 250ms);
+}
+
+TEST(Streams, WithinAMachineBeginWithoutPacing) {
+  const Endpoint here = Endpoint::resolve("127.0.0.1:0", Endpoint::Lookup::kNumbersOnly).front();
+  for (const Descriptor& socket : {here.make_socket(), here.bind("a port")}) {
+    std::array<char, 16> name{};
+    socklen_t size = name.size();
+    getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    EXPECT_STREQ(name.data(), "reno");
+  }
 }
 
 LOOP_TEST(Addresses, AreResolvedOrRefused) {
