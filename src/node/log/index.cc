@@ -1,7 +1,6 @@
 #include "node/log/index.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "protocol/meta/lineage.h"
 
@@ -28,35 +27,20 @@ Span what_counts(const pb::Release& release, log::EpochId epoch) {
   return {release.destaged(), superseded ? 0 : UINT64_MAX};
 }
 
-// Null if `seq` cannot be among them.
-const Index::Entries* entries_in(const Index::Disk* disk, log::EpochId epoch, Seq seq) {
-  if (disk == nullptr || seq > disk->last_seq) return nullptr;
-  const auto found = disk->epochs.find(epoch);
-  return found == disk->epochs.end() ? nullptr : &found->second;
-}
-
-// Appends keep the last few in the processor's cache, but not the way to them from the root.
-Index::Entries::const_iterator find_recent(const Index::Entries& entries, Seq seq) {
-  constexpr Seq kFew = 8;
-  CHECK(!entries.empty());
-  auto entry = std::prev(entries.end());
-  if (entry->seq >= seq && entry->seq - seq > kFew) return entries.find(seq);
-  while (entry->seq > seq && entry != entries.begin()) --entry;
-  return entry->seq == seq ? entry : entries.end();
-}
-
 }  // namespace
 
 const Index::Disk* Index::find(DiskId disk) const {
-  const auto found = by_id_.find(disk);
-  return found == by_id_.end() ? nullptr : found->second;
+  const auto found = disks_.find(disk);
+  return found == disks_.end() ? nullptr : &found->second;
 }
 
 const Entry* Index::find(DiskId disk, log::EpochId epoch, Seq seq) const {
-  const Entries* entries = entries_in(find(disk), epoch, seq);
-  if (entries == nullptr) return nullptr;
-  const auto entry = entries->find(seq);
-  return entry == entries->end() ? nullptr : &*entry;
+  const Disk* held = find(disk);
+  if (held == nullptr || seq > held->last_seq) return nullptr;
+  const auto entries = held->epochs.find(epoch);
+  if (entries == held->epochs.end()) return nullptr;
+  const auto entry = entries->second.find(seq);
+  return entry == entries->second.end() ? nullptr : &*entry;
 }
 
 bool Index::holds(const Listing& listing) const {
@@ -93,15 +77,12 @@ std::string Index::headers(DiskId disk, Seq after) const {
 }
 
 bool Index::shows(const pb::Mark& mark) const {
-  const Entries* entries = entries_in(find(mark.disk()), mark.epoch(), mark.acknowledged());
-  if (entries == nullptr) return false;
-  auto entry = find_recent(*entries, mark.acknowledged());
-  if (entry == entries->end()) return false;
-  for (const Seq shown = entry->mark; entry->seq > shown;) {
-    if (entry->lost) return false;
-    const Seq before = entry->seq - 1;
-    if (before == shown) break;
-    if (entry == entries->begin() || (--entry)->seq != before) return false;
+  const Entry* last = find(mark.disk(), mark.epoch(), mark.acknowledged());
+  if (last == nullptr) return false;
+  const Entries& entries = find(mark.disk())->epochs.at(mark.epoch());
+  Seq shown = last->mark;
+  for (auto entry = entries.upper_bound(shown); shown < last->seq; ++entry) {
+    if (entry->seq != ++shown || entry->lost) return false;
   }
   return true;
 }
@@ -109,9 +90,7 @@ bool Index::shows(const pb::Mark& mark) const {
 void Index::add(const Listing& listing) {
   const Entry& entry = listing.entry;
   space_.add(listing);
-  Disk*& known = by_id_[listing.disk];
-  if (known == nullptr) known = &disks_[listing.disk];
-  Disk& disk = *known;
+  Disk& disk = disks_[listing.disk];
   if (disk.epochs.empty()) disk.since = space_.distance(entry.position());
   Entries& entries = disk.epochs[listing.epoch];
   auto place = entry.seq > disk.last_seq ? entries.end() : entries.lower_bound(entry.seq);
@@ -194,9 +173,7 @@ void Index::tidy(DiskId id) {
   for (const auto& [epoch, entries] : disk.epochs) {
     disk.since = std::min(disk.since, space_.distance(entries.begin()->position()));
   }
-  if (!disk.epochs.empty()) return;
-  by_id_.erase(id);
-  disks_.erase(id);
+  if (disk.epochs.empty()) disks_.erase(id);
 }
 
 void Index::release_all(DiskId disk) {

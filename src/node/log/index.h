@@ -2,8 +2,8 @@
 // to the log's thread. It keeps the Space's count of each chunk true.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <vector>
@@ -35,14 +35,12 @@ class Index {
   };
 
   explicit Index(Space& space) : space_(space), marks_(space) {}
-  Index(const Index&) = delete;
-  Index& operator=(const Index&) = delete;
 
   // They are released with the records that they speak of.
   Marks& marks() { return marks_; }
 
   // Pointers last until the index next changes.
-  const std::map<DiskId, Disk>& disks() const { return disks_; }
+  const absl::btree_map<DiskId, Disk>& disks() const { return disks_; }
   const Disk* find(DiskId disk) const;
   const Entry* find(DiskId disk, log::EpochId epoch, Seq seq) const;
   // Whether the record is indexed at the place that `listing` names.
@@ -75,9 +73,7 @@ class Index {
                const std::function<bool(const Entry&)>& is_spent);
 
   Space& space_;
-  std::map<DiskId, Disk> disks_;
-  // Each append looks for its disk twice, and a tree of hundreds misses the cache at every level.
-  absl::flat_hash_map<DiskId, Disk*> by_id_;
+  absl::btree_map<DiskId, Disk> disks_;
   Marks marks_;
 };
 

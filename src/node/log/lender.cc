@@ -1,7 +1,5 @@
 #include "node/log/lender.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 
 #include "runtime/base/mix.h"

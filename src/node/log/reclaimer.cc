@@ -21,8 +21,6 @@ constexpr double kGreatestAge = 0.6;
 constexpr Duration kAskAgainAfter = 1s;
 constexpr Duration kShortestRound = 10ms;
 constexpr Duration kLongestRound = 500ms;
-// A round looks at every disk, on the thread for which all their writes wait.
-constexpr Duration kRestForEachDisk = 50us;
 
 constexpr Duration kQuietAfter = 5s;
 constexpr Duration kShortestAuditGap = 1s;
@@ -113,8 +111,7 @@ Task<> Reclaimer::ask_owners() {
   while (true) {
     co_await space_.changed().wait_until(env_.now() + kLongestRound);
     ask();
-    const Duration rest = kRestForEachDisk * std::ssize(index_.disks());
-    co_await env_.sleep(std::clamp(rest, kShortestRound, 10 * kShortestRound));
+    co_await env_.sleep(kShortestRound);
   }
 }
 
