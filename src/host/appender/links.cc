@@ -116,7 +116,6 @@ void Links::release(const pb::Disk& before, const pb::Disk& after) {
 
 // If the queue is on this host's own link, a third copy only lengthens it.
 Duration Links::hedge_delay() const {
-  if (!shared_.lacks_logs) return 100ms;
   if (shared_.window.is_jittery()) return appending_.late();
   return std::max(appending_.patience(),
                   shared_.window.is_congested() ? kHedgeDelayIfCongested : 0ns);
