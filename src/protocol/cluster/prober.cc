@@ -47,7 +47,11 @@ constexpr uint32_t kLateFactor = 4;
 // One bad moment makes a host avoid a log a few times running.
 constexpr uint32_t kSuspicionsNeeded = 4;
 constexpr Duration kSuspicionLasts = 12s;
-constexpr size_t kPaddingBytes = 256 * kKiB;
+// Guests wait behind a long call, so it is lengthened only until its padding takes long enough to
+// tell.
+constexpr size_t kLeastPaddingBytes = 16 * kKiB;
+constexpr size_t kMostPaddingBytes = 256 * kKiB;
+constexpr Duration kTellingTime = 10ms;
 // A link is narrow if every one of these long calls, made about a second apart, is slow.
 constexpr int kLongCallsNeeded = 4;
 constexpr Duration kLeastNarrow = 3ms;
@@ -326,28 +330,33 @@ Task<> Prober::keep_gauging(NodeId id, Watch& watch) {
     co_await env_.sleep((is_narrow ? 4s : 500ms) + Duration(env_.random() % (1s / 1ns)));
     // Every guest would wait for the long calls, and they would show nothing but the queues.
     if (are_links_full()) continue;
-    const Duration own = co_await time_for_padding(id);
+    size_t padding = kLeastPaddingBytes;
+    Duration own = co_await time_for_padding(id, padding);
+    while (own < kTellingTime && padding < kMostPaddingBytes) {
+      padding *= 4;
+      own = co_await time_for_padding(id, padding);
+    }
     const auto next = std::next(watches_.find(id));
     const NodeId rival = (next == watches_.end() ? watches_.begin() : next)->first;
-    if (own < kLeastNarrow || own < kNarrowFactor * co_await time_for_padding(rival)) {
+    if (own < kLeastNarrow || own < kNarrowFactor * co_await time_for_padding(rival, padding)) {
       slow_calls = 0;
       watch.suspicions = 0;
       watch.narrow_bytes_per_second = 0;
     } else if (++slow_calls >= kLongCallsNeeded) {
-      watch.narrow_bytes_per_second = 2 * kPaddingBytes * (1s / 1ns) / (own / 1ns);
+      watch.narrow_bytes_per_second = 2 * padding * (1s / 1ns) / (own / 1ns);
     }
   }
 }
 
 // What the padding adds to a call, there and back. A queue delays a short call as much.
-Task<Duration> Prober::time_for_padding(NodeId id) {
+Task<Duration> Prober::time_for_padding(NodeId id, size_t padding) {
   const pb::NodeView* node = directory_.node(id);
   if (node == nullptr) co_return 0ns;
   const std::string address = node->node().log_address();
   const Time began = env_.now();
   co_await attempt(call(address));
   const Time between = env_.now();
-  co_await attempt(call(address, kPaddingBytes));
+  co_await attempt(call(address, padding));
   co_return (env_.now() - between) - (between - began);
 }
 

@@ -66,7 +66,7 @@ class Prober {
   Task<> examine(pb::Node node, pb::NodeIds& sound);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);
-  Task<Duration> time_for_padding(NodeId id);
+  Task<Duration> time_for_padding(NodeId id, size_t padding);
   Task<> call(std::string address, size_t padding = 0);
 
   rpc::Network& network_;
