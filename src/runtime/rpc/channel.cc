@@ -223,7 +223,11 @@ Task<> Channel::send_in_slices(uint16_t method, uint32_t call, Rope body) {
   uint64_t allowed = 0;
   for (Bytes& rest : body) {
     while (!rest.empty()) {
-      if (allowed == 0) allowed = co_await next_slice_();
+      if (allowed == 0) {
+        // Or slices would pile up here, and the time between two would say nothing of the link.
+        co_await with_timeout(env_, kPongWithin, stream_->drain(0));
+        allowed = co_await next_slice_();
+      }
       if (!open_) throw broken();
       const uint64_t bytes = std::min<uint64_t>(allowed, rest.size());
       stream_->write(rest.slice(0, bytes));
