@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kLongestOverlap = 20s;
 // Beyond this a tail would be destaged for its age anyway.
 constexpr Duration kLongestYielding = 75s;
+constexpr Duration kBetweenLooksAtMemory = 100ms;
 // A shorter tail is no more than a burst of a guest's.
 constexpr uint64_t kLeastYieldingBytes = 256 * kKiB;
 // One may slip between two of a transfer's packets.
@@ -199,6 +200,12 @@ Task<> Epochs::restore_copies(Seq through, Time latest, bool is_inherited) {
                         : turns.take_if_harmless([&] { return would_destage_hurt(is_inherited); },
                                                  cannot_wait));
   if (!is_over() && env.now() >= latest) probe("disk.yielded_to_the_end");
+  // A destage that queued for memory would end all the host's trickles at once.
+  destager_.put_off(trickles_until);
+  while (yields && !context_.destaging.has_room_for(context_.budget.batch) &&
+         may_yield(trickles_until)) {
+    co_await env.sleep(kBetweenLooksAtMemory);
+  }
   destager_.put_off(Time::min());
   if (tail_.destaged() < through)
     destager_.trickle([=] { return yields && may_yield(trickles_until); });

@@ -31,6 +31,10 @@ class SharedSemaphore {
 
   // An amount above the capacity is granted when nothing else is held.
   Task<Permit> acquire(Env& env, uint64_t amount);
+  bool has_room_for(uint64_t amount) {
+    const std::scoped_lock lock(mutex_);
+    return queue_.empty() && held_ + amount <= capacity_;
+  }
   bool is_waited_for() {
     const std::scoped_lock lock(mutex_);
     return !queue_.empty();
