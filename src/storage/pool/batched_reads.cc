@@ -45,10 +45,20 @@ void Client::fetch(Gathering& gathering, Favour favour) { state_->fetch(gatherin
 
 void Client::State::fetch(Gathering& gathering, Favour favour) {
   CachedReader::Loads loads = cached.claim_gaps(gathering, favour);
+  if (!loads.empty() && loads.front()->is_ahead()) {
+    const auto spared = std::ranges::remove_if(
+        loads, [this](const auto& load) { return is_behind_a_queue(load->step().address); });
+    if (!spared.empty()) probe("pool.slow_node_spared");
+    loads.erase(spared.begin(), spared.end());
+  }
   if (loads.empty()) return;
   uint32_t blocks = 0;
   for (const auto& load : loads) blocks += load->step().count;
-  if (blocks > kSmallBlocks) return fetching.spawn(fetch_all(std::move(loads), Sharers::kOneRead));
+  const bool is_ahead = loads.front()->is_ahead();
+  if (is_ahead) counts.ahead += blocks;
+  if (is_ahead || blocks > kSmallBlocks) {
+    return fetching.spawn(fetch_all(std::move(loads), Sharers::kOneRead));
+  }
   if (reads_of_turn++ == 0) fetching.spawn(fetch_turn());
   std::ranges::move(loads, std::back_inserter(loads_of_turn));
 }
@@ -77,7 +87,7 @@ Task<> Client::State::fetch_all(CachedReader::Loads loads, Sharers sharers) {
 
 Task<> Client::State::fetch_alone(std::unique_ptr<CachedReader::Load> load) {
   if (!load->is_awaited()) co_return load.reset();
-  ++counts.requests;
+  if (!load->is_ahead()) ++counts.requests;
   Unpacking unpacking;
   unpacking.add(load->step(), co_await copies.try_read(load->step().address, load->step().count));
   CachedReader::Loads one;
@@ -106,7 +116,9 @@ Task<> Client::State::fetch_together(std::span<std::unique_ptr<CachedReader::Loa
     }
     return hand_over(std::move(unpacking), std::move(answered));
   };
-  co_await copies.try_read_all(steps, sharers, counts.requests, take);
+  uint64_t unawaited = 0;
+  co_await copies.try_read_all(steps, sharers,
+                               loads.front()->is_ahead() ? unawaited : counts.requests, take);
 }
 
 // No read waits here for a key, since those of other disks would wait with it.
@@ -120,7 +132,7 @@ Task<> Client::State::hand_over(Unpacking unpacking, CachedReader::Loads loads) 
       }
       for (size_t i = 0; i < unpacking.runs().size(); ++i) {
         const SealedRun& run = unpacking.runs()[i];
-        counts.from_nodes += run.count();
+        if (!loads[i]->is_ahead()) counts.from_nodes += run.count();
         if (run.count() > 0 && loads[i]->is_awaited()) loads[i]->finish(run);
       }
     }

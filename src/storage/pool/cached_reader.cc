@@ -165,6 +165,7 @@ CachedReader::Loads CachedReader::claim_gaps(Gathering& gathering, Favour favour
       }
       const Step step{gap.address, count, favour == Favour::kIfRepeated};
       load = loads.emplace_back(std::make_unique<Load>(*this, step, favour)).get();
+      load->is_ahead_ = gathering.need_ == Gathering::Need::kSoon;
     }
     claim->of = &gathering;
     claim->gap = &gap;

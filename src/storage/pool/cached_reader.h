@@ -29,6 +29,7 @@ class CachedReader {
 
     const Step& step() const { return step_; }
     bool is_awaited() const { return promise_ || !claims_.alone(); }
+    bool is_ahead() const { return is_ahead_; }
     // As a Loader gives them. They go to those who wait, and to the cache if they deserve it.
     void finish(const SealedRun& run);
 
@@ -41,6 +42,7 @@ class CachedReader {
     CachedReader& owner_;
     Step step_;
     Favour favour_;
+    bool is_ahead_ = false;
     bool is_kept_ = false;                       // however long it is
     std::optional<Promise<SealedRun>> promise_;  // made for the first task that joins
     Link claims_;

@@ -6,6 +6,7 @@
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
+#include "storage/pool/delays.h"
 #include "storage/pool/unpacking.h"
 
 namespace millpond::pool {
@@ -116,6 +117,11 @@ Task<SealedRun> Client::State::load_ahead(Address address, uint32_t count) {
   co_return co_await unpack(address, co_await copies.read(address, count, Purpose::kGuest));
 }
 
+bool Client::State::is_behind_a_queue(Address address) {
+  const Nodes nodes = copies.choices(address);
+  return !nodes.empty() && stands_out_as_slow(peers, nodes.front());
+}
+
 Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
                uint64_t cache_bytes)
     : state_(std::make_unique<State>(network, directory, meta, cache_bytes)) {}
@@ -172,7 +178,7 @@ Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag
 
 Task<> Client::read_ahead(Address address, uint32_t count) {
   check_range(address, count);
-  if (state_->is_local(address)) co_return;
+  if (state_->is_local(address) || state_->is_behind_a_queue(address)) co_return;
   const auto loader = std::bind_front(&State::load_ahead, state_.get());
   co_await state_->cached.load_ahead(loader, address, count);
 }

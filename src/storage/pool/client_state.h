@@ -33,6 +33,8 @@ struct Client::State {
   Task<> read_together(std::span<const Step> steps, std::span<SealedRuns> found,
                        std::vector<size_t> wanted, Favour favour);
 
+  // Whether fetching it ahead would lengthen a queue that guests wait in.
+  bool is_behind_a_queue(Address address);
   bool is_local(Address address) const { return local != nullptr && local->holds(address); }
 
   keys::Ring keys;

@@ -31,6 +31,24 @@ bool are_reads_queueing(Peers& peers) {
   });
 }
 
+Duration usual_read_time(Peers& peers, NodeId apart_from) {
+  Duration sum{};
+  int nodes = 0;
+  for (const pb::NodeView& view : peers.directory().view().nodes()) {
+    const Duration latency = peers.health(view.node().id()).read_latency;
+    if (latency == 0ns || !view.up() || view.node().id() == apart_from) continue;
+    sum += latency;
+    ++nodes;
+  }
+  return sum / std::max(nodes, 1);
+}
+
+bool stands_out_as_slow(Peers& peers, NodeId node) {
+  const Health& health = peers.health(node);
+  return peers.env().now() < health.queues_until.at(std::to_underlying(Lane::kSmall)) &&
+         health.read_latency > 2 * usual_read_time(peers, node);
+}
+
 Task<bool> Delays::is_any_late(std::vector<NodeId> nodes, Duration best) {
   bool is_late = false;
   std::vector<Task<>> pings;

@@ -21,6 +21,11 @@ Task<> ping_drive(Peers& peers, NodeId node);
 // Whether some node is keeping this thread's reads waiting, and not just one of them.
 bool are_reads_queueing(Peers& peers);
 
+// What guests' short reads take, on average over the nodes that they have asked. Zero if none.
+Duration usual_read_time(Peers& peers, NodeId apart_from = 0);
+// Whether that node has just kept one of them waiting, and takes far longer than the others.
+bool stands_out_as_slow(Peers& peers, NodeId node);
+
 class Delays {
  public:
   // Makes one small request of that node's drive.

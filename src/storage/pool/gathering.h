@@ -13,7 +13,11 @@ namespace millpond::pool {
 
 class Gathering {
  public:
+  // Blocks that no guest has asked for yet are counted apart, and share no request with theirs.
+  enum class Need : bool { kNow, kSoon };
+
   Gathering() = default;
+  explicit Gathering(Need need) : need_(need) {}
   Gathering(const Gathering&) = delete;
 
   // In the order in which they were added. One of no blocks stands for some that have not come.
@@ -50,6 +54,7 @@ class Gathering {
     if (++ended_ == gaps_.size()) on_gathered();
   }
 
+  Need need_ = Need::kNow;
   SealedRuns runs_;
   absl::InlinedVector<Gap, 1> gaps_;
   std::optional<absl::FixedArray<Claim, 1>> claims_;

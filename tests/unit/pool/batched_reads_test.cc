@@ -1,8 +1,14 @@
 // A guest's read of many short extents.
+#include "storage/pool/gathering.h"
 #include "unit/pool/rig.h"
 
 namespace millpond::pool {
 namespace {
+
+struct BlocksAhead final : Gathering {
+  BlocksAhead() : Gathering(Need::kSoon) {}
+  void on_gathered() override {}
+};
 
 class BatchedReads : public testing::Test, protected Rig {
  protected:
@@ -28,6 +34,10 @@ class BatchedReads : public testing::Test, protected Rig {
     const std::vector<SealedRuns> found = co_await client.read_all(steps);
     for (size_t i = 0; i < steps.size(); ++i) EXPECT_TRUE(found[i].at(0).data == expected[i]) << i;
   }
+  void fetch_ahead(BlocksAhead& blocks) {
+    for (const Written& written : committed) client.gather_into(written.address, 1, blocks);
+    client.fetch(blocks, Favour::kYes);
+  }
   Result<> scan(uint32_t first) { return world.run(host, attempt(read_every_fourth(first))); }
 };
 
@@ -45,6 +55,35 @@ TEST_F(BatchedReads, TwoAtOnceLoadEachBlockOnce) {
   both.push_back(read_every_fourth(0));
   world.run(host, run_all(host.env(), std::move(both)));
   EXPECT_EQ(client.counts().from_nodes, 160);
+}
+
+TEST_F(BatchedReads, AGuestTakesWhatIsBeingFetchedAhead) {
+  BlocksAhead blocks;
+  fetch_ahead(blocks);
+  EXPECT_TRUE(scan(0));
+  EXPECT_TRUE(blocks.is_whole());
+  EXPECT_EQ(client.counts().ahead, 16);
+  EXPECT_EQ(client.counts().from_nodes, 160 - 16);
+}
+
+TEST_F(BatchedReads, NothingIsFetchedAheadFromANodeThatKeepsGuestsWaiting) {
+  Node& slow = nodes[0];
+  nodes[1].process.kill();  // so that it has some blocks' only copy
+  world.run_for(2s);
+  client.peers().health(nodes[2].id).read_latency = 1ms;
+  Health& health = client.peers().health(slow.id);
+  health.read_latency = 200ms;
+  health.queues_until.fill(host.env().now() + 1s);
+  const auto is_elsewhere = [&](const Written& written) {
+    return std::ranges::count(holders(written), &nodes[2]) > 0;
+  };
+  BlocksAhead blocks;
+  fetch_ahead(blocks);
+  world.run_for(100ms);
+  EXPECT_FALSE(blocks.is_whole());
+  EXPECT_GT(client.counts().ahead, 0);
+  EXPECT_LE(client.counts().ahead, std::ranges::count_if(committed, is_elsewhere));
+  EXPECT_TRUE(scan(0));
 }
 
 TEST_F(BatchedReads, AFrozenNodesShareGoesToTheOtherCopiesInBatchesToo) {
