@@ -54,10 +54,13 @@ bool Boot::is_needed(const pb::Image& image, int64_t unix_seconds) {
   return std::ranges::count_if(image.boots(), is_done) < images::kMostBoots;
 }
 
-bool Boot::has_one_over(const pb::Image& image, int64_t unix_seconds) {
-  return std::ranges::any_of(image.boots(), [&](const pb::Boot& boot) {
-    return boot.inherited() || is_over(boot, unix_seconds);
-  });
+bool Boot::is_set_known(const Library& library, const Image& image) {
+  const int64_t now = library.env.unix_seconds();
+  const auto is_whole = [&](const pb::Boot& boot) {
+    return boot.inherited() || is_over(boot, now);
+  };
+  return std::ranges::any_of(image.record.boots(), is_whole) ||
+         (library.file && library.file->has_any_of(image.record.id()));
 }
 
 void Boot::note_read(map::BlockRange range) {

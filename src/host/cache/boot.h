@@ -2,6 +2,7 @@
 // goes, so that clones which are only seconds behind it gain. Private to src/host/cache.
 #pragma once
 
+#include "host/cache/follower.h"
 #include "host/cache/library.h"
 #include "host/cache/read_ahead.h"
 
@@ -16,13 +17,15 @@ class Boot {
 
   void note_read(map::BlockRange range);
   ReadAhead& read_ahead() { return read_ahead_; }
+  Follower& follower() { return follower_; }
   void end();
   bool has_ended() const { return ended_; }
 
   // Whether the image has too few boots of its own, or one that is still being reported.
   static bool is_needed(const pb::Image& image, int64_t unix_seconds);
-  // Whether the image's boot set rests on a whole boot.
-  static bool has_one_over(const pb::Image& image, int64_t unix_seconds);
+  // Whether the image's boot set rests on a whole boot, or the file has some of it. Until then
+  // nothing says that clones which read in other orders will all read the same.
+  static bool is_set_known(const Library& library, const Image& image);
 
  private:
   // Which of the image's boots this one should replace, or their number to be added after them.
@@ -42,6 +45,7 @@ class Boot {
   bool ended_ = false;
   Condition ending_;
   ReadAhead read_ahead_;
+  Follower follower_;
 
   std::optional<Trail> trail_;  // only a few boots on a host have one
   map::BlockRange run_;         // the latest reads, while each began where the last ended

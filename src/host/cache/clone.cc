@@ -6,7 +6,6 @@ namespace millpond::cache {
 namespace {
 
 constexpr size_t kMostOrphans = 16384;
-constexpr uint32_t kNearRanges = 16;
 // Memory keeps a shorter read even if it is not favoured.
 constexpr uint64_t kLongReadBlocks = 64;
 
@@ -43,6 +42,7 @@ void Clone::note_read(map::BlockRange range) {
   const bool was_spent = image_->allowance.left() <= 0;
   image_->allowance.note_read(range);
   if (was_spent) wake_warmer();
+  boot_->follower().note_read(library_, image_, range);
   if (boot_->read_ahead().note_read(library_, image_, range)) note_orphan(range);
 }
 
@@ -64,12 +64,10 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
   if (image_->clones > 1) library_.loan.note_miss();
   if (const std::optional<uint32_t> place = image_->wanted().place_of(range.first);
       place && !image_->whole) {
-    // One orphan read says nothing of where the boot has got to.
-    const bool in_order =
-        *place - std::exchange(missed_at_, *place) + kNearRanges <= 2 * kNearRanges;
-    if (in_order) image_->loading.jump_to(*place + 1);
-    // Nothing says yet that clones which read in other orders will all read the same.
-    if (in_order || Boot::has_one_over(image_->record, library_.env.unix_seconds())) {
+    if (boot_->follower().note_miss(library_, image_, range, *place)) {
+      image_->loading.jump_to(*place + 1);
+    }
+    if (Boot::is_set_known(library_, *image_)) {
       image_->allowance.note_missed_chance(range.count);
       image_->overtaken = true;
       wake_warmer();

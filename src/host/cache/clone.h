@@ -36,7 +36,6 @@ class Clone {
   Library& library_;
   std::shared_ptr<Image> image_;
   std::shared_ptr<Boot> boot_;
-  uint32_t missed_at_ = 0;  // where in the set
   bool has_read_ = false;
 };
 

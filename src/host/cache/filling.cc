@@ -2,6 +2,8 @@
 
 #include "host/cache/stored_blocks.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/delays.h"
+#include "storage/pool/gathering.h"
 #include "storage/pool/steps.h"
 
 namespace millpond::cache {
@@ -72,6 +74,29 @@ void split(const CacheFile* file, pool::Step step, absl::FunctionRef<void(pool::
   }
 }
 
+Task<> fetch_in_strides(Library& library, const Image& image, std::span<const pool::Step> steps,
+                        std::vector<Fetched>& fetched) {
+  Env& env = library.env;
+  while (!steps.empty()) {
+    const Time start = env.now();
+    const bool yields = start < image.yields_until && start >= image.urged_until;
+    const uint64_t most = yields ? library.stride.blocks(start) : UINT64_MAX;
+    Steps some;
+    uint64_t blocks = 0;
+    for (; !steps.empty() && blocks < most; steps = steps.subspan(1)) {
+      blocks += some.emplace_back(steps.front()).count;
+    }
+    std::vector<pool::SealedRun> runs = co_await library.fetch_from_nodes(some);
+    for (size_t i = 0; i < some.size(); ++i) {
+      fetched.push_back({some[i].address, std::move(runs[i])});
+    }
+    if (!yields) break;
+    const Duration pause = library.stride.note_fetch(env.now(), blocks, env.now() - start,
+                                                     pool::usual_read_time(library.pool.peers()));
+    if (pause > 0ns) co_await env.sleep(pause);
+  }
+}
+
 Task<std::vector<Fetched>> fetch(Library& library, Image& image, const Steps& wanted,
                                  FetchCounts& fetch_counts) {
   Steps steps;
@@ -94,12 +119,26 @@ Task<std::vector<Fetched>> fetch(Library& library, Image& image, const Steps& wa
     }
     steps = std::move(rest);
   }
-  std::vector<pool::SealedRun> runs = co_await library.fetch_from_nodes(steps);
-  for (size_t i = 0; i < steps.size(); ++i) {
-    fetched.push_back({steps[i].address, std::move(runs[i])});
-  }
+  co_await fetch_in_strides(library, image, steps, fetched);
   co_return fetched;
 }
+
+class GatheringAhead final : public pool::Gathering {
+ public:
+  GatheringAhead() : Gathering(Need::kSoon) {}
+  Task<> wait() {
+    while (!has_ended_) co_await ending_.wait();
+  }
+
+ private:
+  void on_gathered() override {
+    has_ended_ = true;
+    ending_.notify_all();
+  }
+
+  bool has_ended_ = false;
+  Condition ending_;
+};
 
 Task<> load_from_file(Library& library, pool::Step step, Steps& lost) {
   const pool::SealedRun run = co_await library.file->read_patiently(step.address, step.count);
@@ -287,6 +326,30 @@ Task<FetchCounts> load_some(Library& library, Image& image, uint64_t most, uint6
   }
   visits.succeed(visits.count());
   co_return fetch_counts;
+}
+
+Task<> load_for_guest(Library& library, Image& image, std::vector<map::BlockRange> ranges) {
+  const map::Chain chain = co_await library.chain_of(image);
+  Steps remote;
+  for (const map::BlockRange range : ranges) {
+    const size_t before = remote.size();
+    for (const pool::Step& step : co_await locate(chain, range)) {
+      const auto [skip, count] = library.pool.cache().gap(step.address, step.count);
+      split(library.file.get(), {step.address + skip, count}, [&](pool::Step part, bool held) {
+        if (!held) pool::append_steps(remote, part.address, part.count);
+      });
+    }
+    if (remote.size() > before) image.following.expect(range);
+  }
+  GatheringAhead gathering;
+  for (const pool::Step& step : remote) {
+    library.pool.gather_into(step.address, step.count, gathering);
+  }
+  if (!gathering.has_gaps() || !library.pool.can_fetch(gathering)) co_return;
+  const uint64_t before = library.pool.counts().ahead;
+  library.pool.fetch(gathering, pool::Favour::kYes);
+  image.following.spend(library.pool.counts().ahead - before);
+  co_await gathering.wait();
 }
 
 Task<FetchCounts> store_some(Library& library, Image& image) {

@@ -1,5 +1,5 @@
 // The steps by which a boot set gets into memory and into the file. Each takes a megabyte at most,
-// and only one may run at a time. Private to src/host/cache.
+// and only one of the warmer's runs at a time. Private to src/host/cache.
 //
 // They find blocks through the image's own chain, so no desktop's data can reach the file.
 #pragma once
@@ -17,6 +17,10 @@ struct FetchCounts {
 
 // Takes about `most` blocks that memory lacks, and stops once `most_fetched` are not in the file.
 Task<FetchCounts> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched);
+
+// Fetches what neither memory nor the file has of these, as a guest's read would: one that wants
+// them meanwhile waits for this. Any number may run at once. What fails is left to the guest.
+Task<> load_for_guest(Library& library, Image& image, std::vector<map::BlockRange> ranges);
 
 // Both write one chunk. The first makes room for it if it may, and else sets `file_is_full`. The
 // second stores only what memory holds.

@@ -81,11 +81,13 @@ struct Image {
   std::deque<map::BlockRange> orphans;  // read at boot, and not in the set
 
   Allowance allowance{{.for_a_use = 112, .for_a_miss = 200}};  // for the set
+  Allowance following{{.for_a_use = 112, .for_a_miss = 200}};  // for Followers
   Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for read ahead
 
   uint64_t starts = 0;
-  Pass loading;  // into memory
-  Pass storing;  // into the file
+  Pass loading;                     // into memory
+  Pass storing;                     // into the file
+  Time yields_until = Time::min();  // the step under way keeps to the host's stride
   bool file_is_full = false;
   bool lacks_key = false;  // at the last try: the host has not been given it
   Penalty failures{100ms, 30s};

@@ -11,6 +11,7 @@
 #include "host/cache/image.h"
 #include "host/cache/loan.h"
 #include "host/cache/recent_shares.h"
+#include "host/cache/stride.h"
 #include "protocol/admin/client.h"
 #include "protocol/images/catalogue.h"
 
@@ -66,6 +67,7 @@ struct Library {
   bool file_expected = false;
   bool favours_outdated = false;  // memory may favour blocks that are in no boot set
   GuestActivity guest_activity{env};
+  Stride stride;
   Loan loan{env, pool.cache()};
   int recorders = 0;
   Semaphore sharing;  // held while a share is fetched for a swarm

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/cache/boot.h"
 #include "host/cache/filling.h"
 #include "runtime/base/probe.h"
 
@@ -105,7 +106,7 @@ bool Warmer::should(const Image& image, Work work) const {
   switch (work) {
     case Work::kLoad:
       // What the file holds is not fetched from the nodes because the file is slow to open.
-      return can_load(image) && (free || earned) &&
+      return can_load(image) && (free || (earned && Boot::is_set_known(library_, image))) &&
              (library_.file || !library_.file_expected || now - library_.started > 5s);
     case Work::kStore:
       return can_store(image) &&
@@ -144,7 +145,10 @@ Task<> Warmer::do_job(Job job) {
   // Smaller steps hold the thread for less long.
   const uint64_t most = library_.network.extras().ahead(busy_ ? kUsualStep / 2 : kUsualStep);
   const bool rationed = busy_ && env_.now() >= image.urged_until;
-  const uint64_t fetched = rationed ? std::max(image.allowance.left(), kShortestStep) : most;
+  const bool yields = !busy_ && env_.now() >= image.urged_until;
+  uint64_t fetched = rationed ? std::max(image.allowance.left(), kShortestStep) : most;
+  if (yields) fetched = std::min(fetched, library_.stride.blocks(env_.now()));
+  image.yields_until = yields ? env_.now() + kStepTimeout / 2 : Time::min();
   if (most == 0) {
     co_await env_.sleep(kSampleTime);
     co_return;

@@ -1,7 +1,8 @@
 // Decides what a host fetches ahead, and when. For the host's thread.
 //
-// It has one step under way at most, and no guest ever waits for one. While guests are busy it
-// fetches only in proportion to what they read at boot, and writes nothing that memory can hold.
+// It has one step under way at most, and no guest ever waits for one. While guests are quiet it
+// keeps to the host's Stride. While they are busy it fetches only in proportion to what they read
+// at boot, and writes nothing that memory can hold.
 #pragma once
 
 #include "host/cache/library.h"

@@ -282,6 +282,20 @@ TEST_F(Images, ABusyHostKeepsAheadOfAGuestThatFollowsAnother) {
   EXPECT_LT(cache.node_read_bytes() + cache.fetched_ahead_bytes(), cache.read_bytes() * 3 / 2);
 }
 
+TEST_F(Images, ABusyHostKeepsAheadOfAGuestThroughASetThatMemoryCannotHold) {
+  const Reads reads = boot_reads(1);
+  boot(2, "golden-0001", reads);
+  sim::NbdClient client = open(0, "golden-0002");
+  for (const uint64_t block : reads) {
+    EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
+                contents(1, block, kReadBlocks));
+    world.run_for(1ms);
+  }
+  const pb::CacheReport cache = report_now(0);
+  EXPECT_LT(cache.node_read_bytes(), cache.read_bytes() / 10);
+  EXPECT_LT(cache.node_read_bytes() + cache.fetched_ahead_bytes(), cache.read_bytes() * 11 / 10);
+}
+
 TEST_F(Images, AfterARestartBootsComeFromTheFile) {
   learn();
   warm(0, "golden@v1");
