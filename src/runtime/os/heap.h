@@ -39,17 +39,14 @@ class Heap {
   TaskGroup tasks_;
 };
 
-// From now on the heap grows by huge pages, once it is no longer small. That spares a
-// process which walks through many small objects over a tenth of its CPU time. It is off by
+// From now on the heap grows by huge pages, once it is no longer small. That spares a process
+// which walks through many small objects over a tenth of its CPU time. It is off by
 // default, because a first touch can then take 17 ms: turn it on where no guest waits for the
 // thread. See journal/control-plane.md.
 void prefer_huge_pages();
 
-// All threads do anyway.
-inline void share_one_heap() {}
-
-// Grows the heap by `bytes` that are touched in the background and kept,
-// for a process that has the memory to itself. Returns once they are touched.
+// Grows the heap by `bytes` that are touched in the background and kept, for a process that has
+// the memory to itself. Returns once they are touched.
 Task<> commit_heap(Env& env, uint64_t bytes);
 
 // Of any process, or zero once it has ended.

@@ -180,7 +180,6 @@ void run_node(Context& context, const std::string& name) {
 }
 
 void run_host(Context& context, const std::string& name) {
-  os::share_one_heap();
   host::Options options = assume(context.config(), context.config().hosts, "host", name);
   context.host = options.name;
   options.services.emplace_back(
