@@ -8,6 +8,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/lost_hosts.h"
 #include "manager/commands/orders.h"
+#include "manager/commands/undone_attach.h"
 #include "protocol/admin/attaching.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
@@ -262,6 +263,21 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
                     meta::with_token(outcome.name(),
                                      token_for(context, request, wanted.named, snapshot.record)));
     co_return true;
+  }
+  if (wanted.reached.empty() && disk.owner() != name) {
+    std::function<bool(const pb::Disk&)> is_ready_for_hook;
+    if (!attachment_for(request)) {
+      is_ready_for_hook = [&](const pb::Disk& earlier) {
+        const pb::Host* owner = context.roster.host(earlier.owner());
+        return owner != nullptr && (wanted.named.empty() || wanted.named == owner->name()) &&
+               earlier.given_to() == (must_be_given(context, *owner) ? owner->name() : "");
+      };
+    }
+    if (const auto first = co_await find_undone_attach(context, present, is_ready_for_hook)) {
+      const pb::Host* former = context.roster.host(first->host);
+      give_directions(outcome, former != nullptr ? *former : host, first->export_name);
+      co_return true;
+    }
   }
   // A migrating disk moves when it is written.
   const bool visits = name == disk.migration().to() && !request.force() &&

@@ -374,5 +374,44 @@ TEST_P(Attachments, ACancelledDestinationNeverReturns) {
   expect_ended(next, destination);
 }
 
+using RepeatedAttach = ClientsSite;
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedAttach, kSeeds);
+
+TEST_P(RepeatedAttach, GivesItsFirstNameAndUndoesNoDetach) {
+  create("e");
+  for (const bool force : {false, true}) {
+    pb::AttachRequest request;
+    request.set_host(host(1).name());
+    request.set_kind(pb::Attachment::VM);
+    request.mutable_intent()->set_id(stage.env.random() | 1);
+    request.mutable_intent()->set_revision(cluster.store().revision());
+    const std::string name = printed(admin::kAttach, request, "e");
+    ASSERT_NE(name, "e");
+    pb::DetachRequest detach;
+    detach.set_force(force);
+    ASSERT_EQ(run(admin::kDetach, detach, "e"), "");
+    const std::string detached = record("e").DebugString();
+    request.mutable_intent()->set_is_repeat(true);
+    EXPECT_EQ(printed(admin::kAttach, request, "e"), name);
+    EXPECT_EQ(record("e").DebugString(), detached);
+  }
+}
+
+TEST_P(RepeatedAttach, NorDoesOneForTheHookThatHadNothingToDo) {
+  create("e");
+  pb::AttachRequest request;
+  request.set_host(host(1).name());
+  request.set_for_libvirt(true);
+  ASSERT_EQ(run(admin::kAttach, request, "e"), "");
+  request.mutable_intent()->set_revision(cluster.store().revision());
+  ASSERT_EQ(run(admin::kDetach, {}, "e"), "");
+  request.mutable_intent()->set_is_repeat(true);
+  EXPECT_EQ(run(admin::kAttach, request, "e"), "");
+  EXPECT_EQ(record("e").owner(), "");
+  request.set_host(host(2).name());
+  EXPECT_EQ(run(admin::kAttach, request, "e"), "");
+  EXPECT_EQ(record("e").owner(), host(2).name());
+}
+
 }  // namespace
 }  // namespace millpond::host

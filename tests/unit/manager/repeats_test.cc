@@ -11,7 +11,6 @@
 #include "protocol/meta/flattening.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/tenants.h"
-#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 
 namespace millpond::manager {
@@ -223,12 +222,18 @@ TEST_F(Repeats, DoNotCancelABackupThatWasAskedForSince) {
 TEST_F(Repeats, LeaveDetachedWhatAnotherHasDetachedSince) {
   create("d");
   const auto attaching = as_repeat(about<pb::AttachRequest>("d"), store.revision());
-  ask(admin::kAttach, attaching);
+  const pb::Outcomes first = ask(admin::kAttach, attaching);
   ASSERT_EQ(disk("d").owner(), "h0");
   ask(admin::kDetach, about<pb::DetachRequest>("d"));
   ASSERT_EQ(disk("d").owner(), "");
-  ask(admin::kAttach, attaching);
-  expect_to_fail("a repeated attach takes effect once", disk("d").owner().empty());
+  EXPECT_EQ(ask(admin::kAttach, attaching).DebugString(), first.DebugString());
+  EXPECT_EQ(disk("d").owner(), "");
+
+  // This one's first attempt never arrived.
+  pb::AttachRequest another = attaching;
+  another.mutable_intent()->set_id(79);
+  ask(admin::kAttach, another);
+  EXPECT_EQ(disk("d").owner(), "h0");
 }
 
 Task<> take_long(int& runs, admin::Client& client, pb::Intent intent,

@@ -162,11 +162,12 @@ Task<> Site::run_host(Host& host) {
   rpc::Router router;
   router.on(control::kAttach, [&](const pb::AttachOrder& order) {
     const auto from = order.take_from() != 0 ? std::optional(order.take_from()) : std::nullopt;
-    return as_attached(change_owner(host, order.disk(), from, true, order.strikes()));
+    return as_attached(
+        change_owner(host, order.disk(), from, true, meta::era_of(order), order.strikes()));
   });
   router.on(control::kDetach, [&](const pb::DetachOrder& order) {
     if (order.force()) in_use.erase(order.disk());
-    return change_owner(host, order.disk(), std::nullopt, false);
+    return change_owner(host, order.disk(), std::nullopt, false, meta::era_of(order));
   });
   const rpc::Server server(network, env.listen(record.address()), router);
   for (;; co_await env.sleep(200ms)) {
@@ -179,7 +180,7 @@ Task<> Site::run_host(Host& host) {
 }
 
 Task<pb::Done> Site::change_owner(Host& host, DiskId id, std::optional<SessionId> from,
-                                  bool to_here, uint32_t strikes) {
+                                  bool to_here, meta::Era era, uint32_t strikes) {
   meta::Reader reader(host.uplink->meta(), meta::Urgency::kUrgent);
   auto [disk, revision] = (co_await reader.get(meta::disks() / id)).value();
   if (to_here && disk.owner_session() == host.report.session()) co_return {};
@@ -188,6 +189,7 @@ Task<pb::Done> Site::change_owner(Host& host, DiskId id, std::optional<SessionId
 
   meta::Transaction transaction(host.uplink->meta(), meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / id, revision);
+  meta::expect_era(transaction, era);
   transaction.erase(meta::owned_by(disk.owner()) / id);
   disk.set_term(disk.term() + 1);
   disk.set_owner(to_here ? host.report.name() : "");

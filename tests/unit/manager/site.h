@@ -10,6 +10,7 @@
 #include "protocol/admin/client.h"
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/era.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 
@@ -101,7 +102,7 @@ class Site : public testing::Test {
   Task<> run_node(Node& node, std::string name);
   Task<> run_host(Host& host);
   Task<pb::Done> change_owner(Host& host, DiskId id, std::optional<SessionId> from, bool to_here,
-                              uint32_t strikes = 0);
+                              meta::Era era, uint32_t strikes = 0);
 
   std::vector<std::string> manager_addresses_;
   sim::OpenHandshake handshake_;
