@@ -5,7 +5,7 @@ Independent tests of 59fee70d, by models, found about a hundred bugs. Each fix h
 | Family | State | Still open, by known issue |
 |---|---|---|
 | [Recovery](voters.md) | Fixed in the ordinary cases | 91, if every manager that knew is lost too; 90 |
-| Repeats of a call, and names kept as identity | Fixed | 86 |
+| Repeats of a call, and names kept as identity | Fixed | |
 | The cluster's key, quotas, limits and erasure | Fixed | 101, 102, 159, 161 |
 | [The second site](one-holder.md), and rot in the bucket | Fixed in the ordinary cases | 169 can still give an older point, in two narrow cases; 44, 77, 133 to 138, 163, 164, 167, 168, 170 |
 | A VM's disks | Fixed. The simulator's own guests still have one disk | 98, 126, 155, 156, 158 |

@@ -18,6 +18,6 @@
 
 **Cost.** A keyed call makes one more read. A takeover cuts short the commands of one calendar in 128, which their clients send again. Until every manager is upgraded, an attempt that 0.9.0 serves is not fenced.
 
-**What remains.** An attach whose first attempt got no answer attaches again when it is repeated, though a third party has detached the disk meanwhile: known issue 86. Its commit is a host's, and the repeat must give a name that opens.
+**What remains.** An attach whose first attempt got no answer attaches again when it is repeated, though a third party has detached the disk meanwhile. That was [mended later](a-repeated-attach-undid-a-detach.md).
 
 **Tests.** `Repeats.NeverUndoALaterCall` pauses the first attempt at a seeded moment, for nine kinds of call. `Repeats.LetALongCallEndThoughTheyKeepComing`.
