@@ -458,6 +458,11 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen, bool is_watched) {
   co_return true;
 }
 
+Task<> end_notice_after(Task<> attaching, AttachNotices& notices, size_t index) {
+  const absl::Cleanup finished = [&] { notices.finish(index); };
+  co_await attaching;
+}
+
 }  // namespace
 
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
@@ -490,11 +495,11 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
 
   LostHosts lost(context);
   for (const Wanted& wanted : all) lost.add_name({wanted.named});
-  const auto work = [&](size_t i, pb::Outcome& outcome) -> Task<> {
-    const absl::Cleanup finished = [&] { notices.finish(i); };
-    co_await converge(context, [&, i](bool& begun) {
+  const auto work = [&](size_t i, pb::Outcome& outcome) {
+    const auto step = [&, i](bool& begun) {
       return lost.excuse(i, try_attach(context, request, all[i], outcome, begun), outcome, begun);
-    });
+    };
+    return end_notice_after(converge(context, step), notices, i);
   };
   pb::Outcomes outcomes =
       co_await for_each_name(context, to_vector(request.names()), work, kConcurrentTakeovers);
