@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
 #include <list>
 
@@ -33,6 +34,9 @@ constexpr Duration kCommitSpacing = 20ms;
 constexpr Duration kLeisurelySpacing = 40ms;
 constexpr size_t kEnoughCompany = 16;
 constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
+// Commits that nobody awaits go with the next that somebody does, or else meta::kLeisure after the
+// last, or once they nearly fill a batch.
+constexpr size_t kEnoughAtLeisure = kLargestBatch * 3 / 4;
 // While urgent requests fill batches, as when a rack's disks are taken over, the others leave most
 // of etcd's time to them.
 constexpr Duration kRushLasts = 150ms;
@@ -187,7 +191,13 @@ class Lane {
     batch_size_ = std::clamp(next, kEnoughCompany, kLargestBatch);
   }
 
+  bool all_can_wait() const {
+    return std::same_as<Batch, CommitBatch> && queue_.size() < kEnoughAtLeisure &&
+           std::ranges::all_of(queue_, [](const auto& call) { return call->request.can_wait(); });
+  }
+
   Time due() const {
+    if (all_can_wait()) return last_batch_ + meta::kLeisure;
     const Time spaced = queue_.size() >= kEnoughCompany ? Time::min() : next_batch_;
     if (urgent_) return spaced;
     Time calm = shared_.rushing > 0 ? kNever : shared_.rush_until;

@@ -10,10 +10,11 @@
 #include "protocol/meta/store.h"
 #include "protocol/meta/value.h"
 #include "runtime/io/env.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::meta {
 
-// Reads that nobody is waiting for are made at leisure, and then share their cost in etcd.
+// Requests that nobody is waiting for are made at leisure, and then share their cost in etcd.
 enum class Urgency : uint8_t { kAtLeisure, kNormal, kUrgent };
 
 // A record, and the revision of its last change.
@@ -174,6 +175,10 @@ class Transaction {
   // kUndecided if that history is gone, or cannot tell because the commit only erases; even then,
   // it cannot be applied any more.
   Task<std::optional<Revision>> commit();
+  // From now on it is not made at leisure. If it is waiting, a second copy overtakes it.
+  void hurry() const {
+    if (hurried_) hurried_->set();
+  }
 
  private:
   void add_compare(const std::string& key, Revision revision);
@@ -187,7 +192,8 @@ class Transaction {
   Task<std::optional<Revision>> find_in_history(pb::Compare sentinel);
 
   Client client_;
-  Urgency urgency_;
+  Urgency urgency_;                   // never at leisure
+  std::optional<Promise<>> hurried_;  // if it is made at leisure
   uint64_t id_;
   pb::CommitRequest request_;
 };

@@ -13,6 +13,8 @@ namespace millpond::meta {
 
 // The most ranges in a read, and the most compares, or puts and erases, in a commit.
 inline constexpr int kMaxOperations = 120;
+// The longest that a commit which can wait is held back for company.
+inline constexpr Duration kLeisure = 250ms;
 
 // Each call makes one attempt, and returns or throws kUnavailable within seconds.
 class Store {

@@ -4,6 +4,7 @@
 #include "protocol/meta/client.h"
 #include "protocol/meta/retry.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::meta {
 namespace {
@@ -24,6 +25,24 @@ Task<Answer> send(Client client, Urgency urgency, pb::CommitRequest request) {
     if (code == Code::kInvalid || code == Code::kNotGiven) co_return Answer{reply, repeated};
     co_await retry.after(Error(Code::kUnavailable, "{}", reply.error().what()));
   }
+}
+
+Task<Answer> send_when(Promise<> hurried, Client client, pb::CommitRequest request) {
+  co_await hurried.get();
+  probe("meta.commit_hurried");
+  co_return co_await send(client, Urgency::kNormal, std::move(request));
+}
+
+// Whichever copy is answered first, the other is then one that went unanswered.
+Task<Answer> send_at_leisure(Client client, pb::CommitRequest request, Promise<> hurried) {
+  const Promise<Answer> first;
+  TaskGroup copies(client.env);
+  copies.spawn(relay(send_when(hurried, client, request), first));
+  request.set_can_wait(true);
+  copies.spawn(relay(send(client, Urgency::kAtLeisure, std::move(request)), first));
+  Answer answer = co_await first.get();
+  answer.repeated |= hurried.is_ready();
+  co_return answer;
 }
 
 Task<std::optional<pb::Entry>> read_key(Reader& reader, std::string key) {
@@ -59,7 +78,9 @@ Task<Revision> find_change(Client client, Urgency urgency, pb::Compare sentinel,
 }  // namespace
 
 Transaction::Transaction(Client client, Urgency urgency)
-    : client_(client), urgency_(urgency), id_(new_id(client.env)) {}
+    : client_(client), urgency_(std::max(urgency, Urgency::kNormal)), id_(new_id(client.env)) {
+  if (urgency == Urgency::kAtLeisure) hurried_.emplace();
+}
 
 void Transaction::add_compare(const std::string& key, Revision revision) {
   for (const pb::Compare& compare : request_.compares()) {
@@ -107,7 +128,10 @@ Task<std::optional<Revision>> Transaction::commit() {
   const bool ticketed = changes && !sentinel;
   if (ticketed) sentinel = co_await take_ticket();
 
-  const Answer answer = co_await send(client_, urgency_, request_);
+  Task<Answer> sending = hurried_ && !hurried_->is_ready()
+                             ? send_at_leisure(client_, request_, *hurried_)
+                             : send(client_, urgency_, request_);
+  const Answer answer = co_await std::move(sending);
   if (answer.reply && answer.reply->applied()) co_return answer.reply->revision();
   const bool in_doubt = changes && answer.repeated;
   if (!answer.reply && !in_doubt) throw Error(answer.reply.error());

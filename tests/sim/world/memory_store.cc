@@ -74,6 +74,7 @@ Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
     co_await travel(1);
   }
 
+  if (request.can_wait()) co_await world_.sleep(meta::kLeisure - world_.now() % meta::kLeisure);
   if (time_for_a_commit > 0s) {
     Duration& turn = busy_until_[request.urgent()];
     turn = std::max(turn, world_.now()) + time_for_a_commit;

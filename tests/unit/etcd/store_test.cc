@@ -390,6 +390,39 @@ Task<> commit_in_bursts(Env& env) {
 }
 TEST(Store, ChecksFailuresTogetherAndLetsUrgentBurstsPass) { os::run(commit_in_bursts); }
 
+Task<> commit_at_leisure(Env& env, meta::Store& store, int number, Duration after) {
+  co_await env.sleep(after);
+  pb::CommitRequest request = change(fmt::format("leisure/{}", number), 0, "");
+  request.set_can_wait(true);
+  EXPECT_TRUE((co_await store.commit(request)).applied());
+}
+
+// As many a second as a storm of 480 desktops makes.
+Task<> commit_as_a_storm_does(Env& env) {
+  constexpr int kCommits = 400;
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+  const Revision before = (co_await store->commit({})).revision();
+  const Time began = env.now();
+  TaskGroup storm(env);
+  for (int i = 0; i < kCommits; ++i) storm.spawn(commit_at_leisure(env, *store, i, i * 5ms));
+  co_await storm.join();
+  EXPECT_LE((co_await store->commit({})).revision() - before,
+            1 + ((env.now() - began) / meta::kLeisure) + (kCommits / 96));
+
+  // One that is awaited takes along those that wait.
+  pb::CommitRequest waiting = change("waiting", 0, "");
+  waiting.set_can_wait(true);
+  std::vector<Task<pb::CommitReply>> both;
+  both.push_back(store->commit(waiting));
+  both.push_back(store->commit(change("awaited", 0, "")));
+  const std::vector<pb::CommitReply> replies = co_await gather(env, std::move(both));
+  EXPECT_EQ(replies[0].revision(), replies[1].revision());
+}
+TEST(Store, LetsCommitsThatCanWaitShareFewTransactions) { os::run(commit_as_a_storm_does); }
+
 Task<> keep_rushing(Env& env, meta::Store& store) {
   for (int answered = 0;;) co_await commit_many(env, store, 64, 0, /*urgent=*/true, answered);
 }

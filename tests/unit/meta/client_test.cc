@@ -72,8 +72,8 @@ class MetaTest : public testing::Test {
     memory.commit_now(request);
   }
 
-  Transaction change(const Key<pb::Disk>& key, Revision from) {
-    Transaction transaction(client);
+  Transaction change(const Key<pb::Disk>& key, Revision from, Urgency urgency = Urgency::kNormal) {
+    Transaction transaction(client, urgency);
     transaction.expect(key, from);
     transaction.put(key, sized(42));
     return transaction;
@@ -95,6 +95,21 @@ TEST_F(MetaTest, ACommitWhoseAnswerWasLostIsFoundByOneRead) {
   EXPECT_EQ(revision, memory.revision());
   EXPECT_EQ(store.commits, 2);
   EXPECT_EQ(store.entries_read, 1);
+}
+
+TEST_F(MetaTest, ACommitAtLeisureThatIsHurriedAtAnyMomentIsAppliedOnceAndAtOnce) {
+  for (Duration after = 0ms; after < kLeisure + 10ms; after += 500us) {
+    world.run_for(2 * kLeisure - world.now() % kLeisure);
+    const Revision before = rival_puts(a);
+    Transaction transaction = change(a, before, Urgency::kAtLeisure);
+    const Duration hurried = world.now() + after;
+    world.after(after, [&] { transaction.hurry(); });
+    EXPECT_EQ(commit(transaction), before + 1);
+    EXPECT_GE(world.now(), std::min(hurried, hurried - after + kLeisure));
+    EXPECT_LE(world.now(), hurried + 4 * memory.latency.most);
+    world.run_for(kLeisure);
+    ASSERT_EQ(memory.revision(), before + 1);
+  }
 }
 
 TEST_F(MetaTest, TheRefusalOfASecondCopyDoesNotHideThatTheFirstWasApplied) {
