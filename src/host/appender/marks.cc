@@ -7,8 +7,10 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kLeastMarkPause = 500ms;
-// All hosts together make at most 100 commits a second.
+// All hosts together make at most 200 commits a second, and those of a large site 100.
 constexpr Duration kMarkPausePerHost = 10ms;
+// Fewer hosts would save few transactions, and make twice the commits.
+constexpr int64_t kFewestHostsAtLeisure = 8;
 
 // The epoch to which `mark` is news, or null. One that has an end says more by that.
 pb::Epoch* epoch_lacking(pb::Disk& disk, const pb::Mark& mark) {
@@ -39,16 +41,23 @@ MarkKeeper::MarkKeeper(Links& links, meta::Client meta, const std::string& host,
 
 Task<> MarkKeeper::run() {
   // A process that has never had a disk may not be the host of that name.
-  for (bool has_served = false;;) {
+  bool has_served = false;
+  for (Time collected = links_.env().now();;) {
     const int64_t hosts = links_.directory().view().hosts();
-    co_await links_.env().sleep(std::max(kLeastMarkPause, hosts * kMarkPausePerHost));
+    const Duration pause = std::max(kLeastMarkPause, hosts * kMarkPausePerHost);
+    const bool can_wait = hosts >= kFewestHostsAtLeisure;
+    // A commit's wait for company counts towards the pause, so the stored marks are no older.
+    co_await links_.env().sleep_until(can_wait ? collected + pause - meta::kLeisure
+                                               : links_.env().now() + pause);
+    collected = links_.env().now();
     Marks here = co_await collect_();
     has_served |= !here.empty();
-    if (has_served && !co_await attempt(store(std::move(here)))) stored_.reset();
+    const meta::Urgency urgency = can_wait ? meta::Urgency::kAtLeisure : meta::Urgency::kNormal;
+    if (has_served && !co_await attempt(store(std::move(here), urgency))) stored_.reset();
   }
 }
 
-Task<> MarkKeeper::store(Marks here) {
+Task<> MarkKeeper::store(Marks here, meta::Urgency urgency) {
   meta::Reader reader(meta_);
   if (!stored_) stored_ = (co_await reader.get(key_)).value_or(meta::Versioned<pb::Marks>{});
   std::map<DiskId, pb::Mark> marks;
@@ -73,7 +82,7 @@ Task<> MarkKeeper::store(Marks here) {
   pb::Marks next;
   for (auto& [disk, mark] : marks) *next.add_marks() = std::move(mark);
   if (next.SerializeAsString() == stored_->record.SerializeAsString()) co_return;
-  meta::Transaction transaction(meta_);
+  meta::Transaction transaction(meta_, urgency);
   transaction.expect(key_, stored_->revision);
   transaction.put(key_, next);
   const std::optional<Revision> revision = co_await transaction.commit();

@@ -23,7 +23,7 @@ class MarkKeeper {
 
  private:
   Task<> run();
-  Task<> store(Marks here);
+  Task<> store(Marks here, meta::Urgency urgency);
 
   Links& links_;
   meta::Client meta_;

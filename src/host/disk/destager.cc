@@ -1,5 +1,6 @@
 #include "host/disk/destager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "host/disk/bases.h"
@@ -32,6 +33,10 @@ constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
 
 // A log that wants records back this soon would be full before the managers call a pool slow.
 constexpr Duration kShortLogLasts = 5s;
+// A commit at leisure keeps its records in the logs for longer, which matters if those are short.
+// That is still worth it on a host with many tails, unless they grow very fast.
+constexpr uint64_t kManyTails = 8;
+constexpr Duration kLeastAgeAtLeisure = 4 * meta::kLeisure;
 
 // A migrating VM's first write on its new host waits for the whole tail to be destaged.
 constexpr uint64_t kMostMigratingBytes = kMiB;
@@ -93,10 +98,22 @@ Destager::Destager(Context& context, Ownership& ownership, Stack& stack, Tail& t
       straight_(straight),
       on_progress_(std::move(on_progress)) {}
 
-void Destager::hurry() {
+void Destager::want(Seq through) {
   trickle_.stop();
-  wanted_ = tail_.last();
+  wanted_ = std::max(wanted_, through);
   wake_.notify_all();
+}
+
+void Destager::hurry() {
+  awaited_ = tail_.last();
+  want(awaited_);
+}
+
+Task<Semaphore::Permit> Destager::exclude() {
+  ++excluding_;
+  const absl::Cleanup got = [this] { --excluding_; };
+  ownership_.hurry();
+  co_return co_await writing_.acquire(kMostFlights);
 }
 
 void Destager::trickle(std::function<bool()> may_yield) {
@@ -116,7 +133,9 @@ void Destager::retire_first_key(Seq through) {
 void Destager::on_log_asks() {
   const Time now = context_.env.now();
   if (now < oldest_record_ + kShortLogLasts) log_is_short_until_ = now + kShortLogLasts;
-  hurry();
+  // It wants the oldest records, which may be on their way. It asks again if those are not enough.
+  const bool is_under_way = !flights_.empty() && flights_.back().end && !is_awaited();
+  want(is_under_way ? *flights_.back().end : tail_.last());
 }
 
 void Destager::on_record() {
@@ -185,6 +204,15 @@ bool Destager::is_pressing_unasked() const {
          tail_.written_bytes() >=
              std::min(context_.budget.batch, context_.room.long_tail_bytes()) ||
          (tail_.size() > 0 && tail_.crowds_memory());
+}
+
+bool Destager::is_awaited() const {
+  const Duration least_age =
+      context_.tails.holders < kManyTails ? kShortLogLasts : kLeastAgeAtLeisure;
+  return tail_.destaged() < awaited_ || excluding_ > 0 || is_pressing_unasked() || failure_ ||
+         !ownership_.record().migration().to().empty() || context_.tails.is_short() ||
+         context_.room.wants_destage() || context_.links.credits().are_waited_for() ||
+         context_.env.now() < oldest_record_ + least_age;
 }
 
 Time Destager::due_at() const {
@@ -294,6 +322,7 @@ Task<> Destager::run_flights(bool overlap) {
   TaskGroup tasks(context_.env);
   Result<> outcome;
   for (launch(tasks); !flights_.empty();) {
+    if (is_awaited()) ownership_.hurry();
     if (flights_.front().committed.is_ready()) {
       const auto done = co_await attempt(flights_.front().committed.get());
       if (outcome && !done) outcome = std::unexpected(done.error());
@@ -370,7 +399,7 @@ Task<> Destager::destage(Flight& flight) {
   built = {};
   TaskGroup holder(context_.env);
   holder.spawn(give_back_when_late(context_.env, std::move(memory)));
-  co_await publish(flight, std::move(changes), writer);
+  co_await publish(flight, std::move(changes), writer, holder);
 
   // An ordinary batch may have stored writes that later trims cover, so those go ahead again.
   trimmed_ = flight.trimmed;
@@ -382,7 +411,8 @@ Task<> Destager::destage(Flight& flight) {
   on_progress_();
 }
 
-Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& writer) {
+Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& writer,
+                         TaskGroup& holder) {
   if (const auto earlier = co_await attempt(flight.earlier.get()); !earlier) {
     probe("disk.earlier_batch_failed");
     writer.discard();
@@ -395,7 +425,7 @@ Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& wri
   changes = co_await hide_patches(context_.pages, *view, std::move(changes));
   const map::LayerMap map = co_await view->top->apply(std::move(changes), sink);
   flight.mapping_since = kNever;
-  if (!co_await commit(flight, map, writer)) {
+  if (!co_await commit(flight, map, writer, holder)) {
     probe("disk.destage_conflict");
     writer.discard();
     throw Error(Code::kBusy, "a placement group changed during the batch");
@@ -563,7 +593,7 @@ Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& 
 }
 
 Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
-                            const pool::Writer& writer) {
+                            const pool::Writer& writer, TaskGroup& holder) {
   const Seq end = *flight.end;
   const Ownership::Lock lock = co_await ownership_.lock();
   const auto& cuts = ownership_.record().cuts();
@@ -594,8 +624,12 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     }
     stack_.put_filling(transaction, layer);
   };
-  const std::optional<Revision> revision =
-      co_await ownership_.commit(lock, meta::Urgency::kNormal, edit);
+  const meta::Urgency urgency = is_awaited() ? meta::Urgency::kNormal : meta::Urgency::kAtLeisure;
+  if (urgency == meta::Urgency::kAtLeisure) {
+    probe("disk.destage_at_leisure");
+    holder.cancel();  // somebody may await another disk's batch, which needs the memory
+  }
+  const std::optional<Revision> revision = co_await ownership_.commit(lock, urgency, edit);
   if (!revision) co_return false;
   if (finishes_layer) {
     stack_.finish({std::move(layer), *revision});

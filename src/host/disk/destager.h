@@ -7,6 +7,8 @@
 // While the tail does not fit, its trims go into the map ahead of their turn, to make room. They
 // stay in the tail, where they hide that from reads, and are applied again in order.
 //
+// A batch that nobody awaits is committed at leisure, until somebody does.
+//
 // A batch that waits for nodes which are away gives the host's memory back, so that other disks go
 // on. For their sake too, a disk takes no writes while its destage lacks a page of its map: its
 // records would stay in the logs that all share.
@@ -64,7 +66,7 @@ class Destager {
   bool is_failing() const { return failure_.has_value(); }
 
   // Keeps batches out while somebody else writes segments for the filling layer.
-  Task<Semaphore::Permit> exclude() { return writing_.acquire(kMostFlights); }
+  Task<Semaphore::Permit> exclude();
 
  private:
   static constexpr size_t kMostFlights = 2;
@@ -89,9 +91,11 @@ class Destager {
     std::vector<std::vector<pool::Block>> segments{};
   };
 
+  void want(Seq through);
   bool lacks_room() const;
   bool is_pressing() const;
   bool is_pressing_unasked() const;
+  bool is_awaited() const;
   Time due_at() const;
   bool has_batch_to_follow() const;
   Seq batch_end(Seq after, uint64_t most_bytes) const;
@@ -109,11 +113,12 @@ class Destager {
   Task<Built> build(Flight& flight, uint64_t share);
   Task<std::vector<TailRecord>> records_of(const Flight& flight) const;
   std::optional<Batch> trims_ahead(Flight& flight);
-  Task<> publish(Flight& flight, map::Extents changes, pool::Writer& writer);
+  Task<> publish(Flight& flight, map::Extents changes, pool::Writer& writer, TaskGroup& holder);
   Task<std::vector<Remains>> read_below(std::span<const uint64_t> blocks);
   Task<std::vector<pool::Address>> write(Built& built, pool::Writer& writer);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
-  Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
+  Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer,
+                    TaskGroup& holder);
 
   Context& context_;
   Ownership& ownership_;
@@ -128,6 +133,8 @@ class Destager {
   Seq first_key_through_ = std::numeric_limits<Seq>::max();
   Seq patched_through_ = 0;
   Seq wanted_ = 0;
+  Seq awaited_ = 0;  // no later than that
+  int excluding_ = 0;
   Seq trimmed_ = 0;           // the map has had all trims up to here
   LayerId needless_cut_ = 0;  // no snapshot or clone needs it, or any before it
   Time next_look_at_cuts_;

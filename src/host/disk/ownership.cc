@@ -1,5 +1,6 @@
 #include "host/disk/ownership.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
@@ -19,10 +20,17 @@ void drop_destaged_epochs(pb::Disk& disk) {
 
 }  // namespace
 
+Task<Ownership::Lock> Ownership::lock() {
+  hurry();
+  ++awaiting_lock_;
+  const absl::Cleanup got = [this] { --awaiting_lock_; };
+  co_return co_await mutex_.acquire();
+}
+
 Task<std::optional<Revision>> Ownership::commit(const Lock& lock, meta::Urgency urgency,
                                                 Edit edit) {
   const meta::Key<pb::Disk> key = meta::disks() / record().id();
-  for (;;) {
+  for (;; urgency = std::max(urgency, meta::Urgency::kNormal)) {
     check();
     pb::Disk next = record();
     meta::Transaction transaction(context_.meta, urgency);
@@ -32,6 +40,9 @@ Task<std::optional<Revision>> Ownership::commit(const Lock& lock, meta::Urgency 
     drop_destaged_epochs(next);
     transaction.put(key, next);
 
+    committing_ = &transaction;
+    const absl::Cleanup over = [this] { committing_ = nullptr; };
+    if (awaiting_lock_ > 0) hurry();
     const Result<std::optional<Revision>> outcome =
         co_await attempt(context_.metadata_calls.watch(context_.env, transaction.commit()));
     if (!outcome) {

@@ -30,7 +30,12 @@ class Ownership {
   const pb::Disk& record() const { return disk_.record; }
   Revision revision() const { return disk_.revision; }
 
-  Task<Lock> lock() { return mutex_.acquire(); }
+  // Nobody waits for the lock behind a commit that is made at leisure.
+  Task<Lock> lock();
+  // Of the commit that is under way, if there is one.
+  void hurry() const {
+    if (committing_ != nullptr) committing_->hurry();
+  }
 
   // Commits what `edit` makes of the disk's record, with whatever it adds to the transaction, and
   // lets the logs drop what that frees. `edit` runs again if an operator changed the record.
@@ -70,6 +75,8 @@ class Ownership {
   std::function<void()> on_reread_;
   std::function<void()> on_end_;
   Semaphore mutex_;
+  int awaiting_lock_ = 0;
+  const meta::Transaction* committing_ = nullptr;
   uint32_t epochs_drafted_ = 0;
   std::optional<Error> why_;
   Condition ending_;
