@@ -9,7 +9,8 @@
 namespace millpond::manager {
 namespace {
 
-constexpr Duration kBetweenUpdates = 50ms;
+// Boots are reported at leisure, so the records seldom change more often.
+constexpr Duration kBetweenUpdates = meta::kLeisure / 2;
 constexpr Duration kPartsKeptFor = 2min;
 // Every host that is given new desktops wants megabytes, just when recovery needs the manager.
 constexpr uint64_t kPartBytesPerSecond = 12 * kMiB;

@@ -1,1 +1,1 @@
-millpond_library(manager_store protocol_cluster)
+millpond_library(manager_store protocol_cluster protocol_images)

@@ -8,6 +8,7 @@
 #include "manager/store/rebased_store.h"
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/level.h"
+#include "protocol/images/images.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -46,9 +47,11 @@ bool reads_single_keys(const pb::ReadRequest& request) {
                              [](const pb::KeyRange& range) { return range.end().empty(); });
 }
 
-bool polls_lineage(const pb::ReadRequest& request) {
-  return request.can_wait() && request.revision() == 0 && request.ranges_size() == 1 &&
-         reads_single_keys(request) && request.ranges(0).begin() == meta::lineage_key().text;
+// The one key whose latest state it reads at leisure, or an empty one.
+std::string_view polled_key(const pb::ReadRequest& request) {
+  const bool polls = request.can_wait() && request.revision() == 0 && request.ranges_size() == 1 &&
+                     reads_single_keys(request);
+  return polls ? request.ranges(0).begin() : std::string_view();
 }
 
 // The earliest revision that is known to give the same answer to a read of single keys.
@@ -220,10 +223,12 @@ std::optional<std::string> WatchedStore::outage() const {
 // That costs it as much as a read of single keys.
 Task<pb::ReadReply> WatchedStore::read_through_follower(pb::ReadRequest request) {
   // A drive of 0.8.4 could not make a look that is awaited meanwhile.
-  if (polls_lineage(request) && cluster_.level() >= cluster::kTenantsLevel)
+  if (polled_key(request) == meta::lineage_key().text && cluster_.level() >= cluster::kTenantsLevel)
     co_return co_await next_lineage_.get(env_.now() + kOutage);
   const Revision asked_for = request.revision();
-  if (asked_for == 0 && follower_.has_records() && !reads_single_keys(request)) {
+  // A boot's report follows. If that fails on a later record, the next read sees it.
+  if (polled_key(request).starts_with(images::records().text)) request.set_revision(lately());
+  if (request.revision() == 0 && follower_.has_records() && !reads_single_keys(request)) {
     pb::ReadRequest nothing;
     nothing.set_urgent(request.urgent());
     nothing.set_can_wait(request.can_wait());
