@@ -18,6 +18,8 @@ constexpr Duration kLeastAge = 3s;
 constexpr Duration kLongestWait = 15min;
 constexpr Duration kRound = 250ms;
 constexpr Duration kLookEvery = 50ms;
+// A log that holds a storm has tens of thousands of segments, of which none is due for minutes.
+constexpr Duration kRestPerSegmentNotDue = 20us;
 constexpr int kLooksAveraged = 16;
 constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
@@ -61,9 +63,9 @@ Duration Settler::least_age() const {
 }
 
 // Such a segment is settled at once, even with bad blocks: the log must not wait for a partner.
-bool Settler::cannot_wait(const Name& name) const {
+bool Settler::cannot_wait(const Name& name, const Store::Unsettled& segment) const {
   const auto bad_block = store_.bad_blocks().find(name);
-  return store_.unsettled().at(name).holds_whole_log() ||
+  return segment.holds_whole_log() ||
          (bad_block != store_.bad_blocks().end() && bad_block->second.is_unrecoverable);
 }
 
@@ -76,7 +78,7 @@ std::vector<Name> Settler::due() {
     const bool is_ripe = now - segment.since >= wait;
     // One with a bad block is the repairer's, but it may be whole, and a stop cannot wait to hear.
     const bool is_due = is_ripe && (finishing_ || !store_.bad_blocks().contains(name));
-    if ((is_due || cannot_wait(name)) && !put_off_.contains(name)) {
+    if ((is_due || cannot_wait(name, segment)) && !put_off_.contains(name)) {
       by_age.emplace_back(segment.since, name);
     }
   }
@@ -94,7 +96,8 @@ Task<> Settler::settle(Name name, Semaphore::Permit reading) {
       co_await store_.read(name.address(), store_.blocks_in(name));
   reading = {};
   if (!blocks || !store_.unsettled().contains(name)) co_return;
-  if (!is_complete(*blocks) && (!cannot_wait(name) || pool::any_unreadable(*blocks))) {
+  if (!is_complete(*blocks) &&
+      (!cannot_wait(name, store_.unsettled().at(name)) || pool::any_unreadable(*blocks))) {
     probe("poolstore.settling_found_damage");
     if (finishing_) found_bad_.insert(name);
     co_return suspect_(name);
@@ -147,17 +150,22 @@ Task<> Settler::run() {
   Result<> ignored;
   TaskGroup copies(env_);
   const auto state = [this] { return std::pair(policy_.mode(), finishing_); };
+  auto listed_in = state();
+  Time none_due_until = Time::min();
   while (true) {
     const bool is_idle = store_.unsettled().empty() && policy_.mode() != Mode::kPressed;
     co_await env_.sleep_until(is_idle ? env_.now() + kRound : looked_at_ + kLookEvery);
     if (is_idle) continue;
     co_await look();
     if (!store_.failure().empty()) continue;
-    const auto listed_in = state();
-    for (const Name& name : due()) {
+    if (std::exchange(listed_in, state()) == state() && env_.now() < none_due_until) continue;
+    const std::vector<Name> names = due();
+    const auto passed_over = static_cast<int64_t>(names.empty() ? store_.unsettled().size() : 0);
+    none_due_until = env_.now() + passed_over * kRestPerSegmentNotDue;
+    for (const Name& name : names) {
       if (!store_.unsettled().contains(name)) continue;
       const uint64_t bytes = store_.describe(name).bytes();
-      const bool is_free = finishing_ || policy_.mode() == Mode::kQuiet;
+      const bool is_free = finishing_ || (policy_.mode() == Mode::kQuiet && policy_.speed() == 0);
       if (!is_free && !storing_.empty() && env_.now() > *storing_.begin() + kLongestQueue) break;
       co_await pacer.pass(bytes, is_free ? 0 : policy_.speed());
       Semaphore::Permit room = co_await window.acquire(bytes);

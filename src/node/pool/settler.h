@@ -34,7 +34,7 @@ class Settler {
   // Tells the log whether settling keeps up, and the policy what the log needs.
   Task<> look();
   Duration least_age() const;
-  bool cannot_wait(const Name& name) const;
+  bool cannot_wait(const Name& name, const Store::Unsettled& segment) const;
   std::vector<Name> due();
   Task<> settle(Name name, Semaphore::Permit reading);
 

@@ -12,6 +12,8 @@ namespace {
 // In bytes a second: about what one host's desktops write as they boot.
 constexpr double kMostQuietIntake = 4 * kMiB;
 constexpr Duration kWaitingRemembered = 2s;
+// While a quiet log's guests still write. See journal/background-work.md.
+constexpr uint64_t kGentleSpeed = 32 * kMiB;
 
 // A smaller log has no room to lend further: two segments would take all its headroom.
 constexpr uint64_t kLeastLogBytes = 32 * kMiB;
@@ -125,6 +127,12 @@ void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const
   if (mode_ == Mode::kPressed) multiple = std::clamp(in_time, 1.0, kMostSpeed);
   if (mode_ == Mode::kRetreating) multiple = kRetreatingSpeed;
   speed_ = static_cast<uint64_t>(filling * multiple);
+  // A small log is soon settled, and has no room to spare meanwhile.
+  const bool can_wait =
+      log.whole_bytes >= kLeastLogBytes && log.headroom_bytes > 0 && !needs_no_proof_;
+  if (mode_ == Mode::kQuiet && can_wait && now < last_stored_at_ + kWaitingRemembered) {
+    speed_ = kGentleSpeed;
+  }
 }
 
 }  // namespace millpond::poolstore

@@ -15,7 +15,7 @@ class SettlingPolicy {
  public:
   enum class Mode : uint8_t {
     kWaiting,     // guests are busy: only what has outlasted any storm
-    kQuiet,       // all but the newest, at full speed
+    kQuiet,       // all but the newest, at full speed once no guest writes
     kPressed,     // all, in time for the log to go on lending
     kRetreating,  // slowly, until the log has the room that it needs to do without lending
   };

@@ -58,6 +58,22 @@ TEST_F(SettlingPolicyTest, SettlesJustInTimeUntilTheStormEnds) {
   EXPECT_EQ(policy.mode(), Mode::kWaiting);
 }
 
+TEST_F(SettlingPolicyTest, AQuietLogIsSettledAtFullSpeedOnlyIfNoGuestWritesOrItIsFull) {
+  intake = 3 * kMiB;
+  pass(10s);
+  ASSERT_EQ(policy.mode(), Mode::kQuiet);
+  EXPECT_GE(policy.speed(), 4 * intake);
+  log.headroom_bytes = 0;
+  pass(50ms);
+  EXPECT_EQ(policy.speed(), 0);
+  log.headroom_bytes = 200 * kMiB;
+  intake = 0;
+  pass(1s);
+  EXPECT_NE(policy.speed(), 0) << "a guest's pause is not its end";
+  pass(2s);
+  EXPECT_EQ(policy.speed(), 0);
+}
+
 TEST_F(SettlingPolicyTest, SparesADriveThatItBurdensAndTriesAgainLater) {
   drive_wait = 20ms;
   pass(300ms);
