@@ -207,11 +207,16 @@ bool Destager::is_pressing_unasked() const {
 }
 
 bool Destager::is_awaited() const {
+  const auto rations = [this](const auto& log) {
+    return context_.links.credits().has_grant(log.node());
+  };
+  const bool is_short = context_.tails.is_short() || context_.room.wants_destage() ||
+                        context_.links.credits().are_waited_for() ||
+                        std::ranges::any_of(context_.links.log_set(), rations);
   const Duration least_age =
       context_.tails.holders < kManyTails ? kShortLogLasts : kLeastAgeAtLeisure;
-  return tail_.destaged() < awaited_ || excluding_ > 0 || is_pressing_unasked() || failure_ ||
-         !ownership_.record().migration().to().empty() || context_.tails.is_short() ||
-         context_.room.wants_destage() || context_.links.credits().are_waited_for() ||
+  return is_short || tail_.destaged() < awaited_ || excluding_ > 0 || is_pressing_unasked() ||
+         failure_ || !ownership_.record().migration().to().empty() ||
          context_.env.now() < oldest_record_ + least_age;
 }
 

@@ -31,7 +31,8 @@ class WaitingCommit : public QuietDisks {
       for (const Duration end = world.now() + 3min; waiting() == 0; world.run_for(5ms)) {
         ASSERT_LT(world.now(), end);
       }
-      beat = world.now() - world.now() % meta::kLeisure + meta::kLeisure;
+      const Duration sent_after = world.now() - 5ms;
+      beat = sent_after - sent_after % meta::kLeisure + meta::kLeisure;
       world.run_for(beat - world.now() < 200ms ? 1s : 20ms);
     } while (world.now() > beat);
     ASSERT_LT(record().destaged(), value);
