@@ -127,9 +127,10 @@ void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const
   if (mode_ == Mode::kPressed) multiple = std::clamp(in_time, 1.0, kMostSpeed);
   if (mode_ == Mode::kRetreating) multiple = kRetreatingSpeed;
   speed_ = static_cast<uint64_t>(filling * multiple);
-  // A small log is soon settled, and has no room to spare meanwhile.
-  const bool can_wait =
-      log.whole_bytes >= kLeastLogBytes && log.headroom_bytes > 0 && !needs_no_proof_;
+  // A log that stops lending has blocks sent again, which full links cannot afford. A small one is
+  // soon settled.
+  const bool can_wait = log.whole_bytes >= kLeastLogBytes && log.headroom_bytes > 0 &&
+                        now >= log.waits.links_short_at + kLinksSparedFor;
   if (mode_ == Mode::kQuiet && can_wait && now < last_stored_at_ + kWaitingRemembered) {
     speed_ = kGentleSpeed;
   }

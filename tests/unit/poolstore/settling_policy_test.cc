@@ -58,7 +58,7 @@ TEST_F(SettlingPolicyTest, SettlesJustInTimeUntilTheStormEnds) {
   EXPECT_EQ(policy.mode(), Mode::kWaiting);
 }
 
-TEST_F(SettlingPolicyTest, AQuietLogIsSettledAtFullSpeedOnlyIfNoGuestWritesOrItIsFull) {
+TEST_F(SettlingPolicyTest, AQuietLogIsSettledAtFullSpeedOnlyIfNoGuestWritesOrSomethingIsFull) {
   intake = 3 * kMiB;
   pass(10s);
   ASSERT_EQ(policy.mode(), Mode::kQuiet);
@@ -72,6 +72,10 @@ TEST_F(SettlingPolicyTest, AQuietLogIsSettledAtFullSpeedOnlyIfNoGuestWritesOrItI
   EXPECT_NE(policy.speed(), 0) << "a guest's pause is not its end";
   pass(2s);
   EXPECT_EQ(policy.speed(), 0);
+  intake = 3 * kMiB;
+  link_wait = 20ms;
+  pass(2s);
+  EXPECT_EQ(policy.speed(), 0) << "it takes little only because the links are full";
 }
 
 TEST_F(SettlingPolicyTest, SparesADriveThatItBurdensAndTriesAgainLater) {
