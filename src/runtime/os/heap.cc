@@ -14,14 +14,8 @@ namespace {
 constexpr ptrdiff_t kStepBytes = 4 * kMiB;
 constexpr uintptr_t kHugePageBytes = 2 * kMiB;
 constexpr ptrdiff_t kHugeStepBytes = 16 * kMiB;
-// The buffers of one burst of large transfers, which the next would otherwise fault in again.
-constexpr size_t kKeptBytes = 32 * kMiB;
 constexpr Duration kExcessKeptFor = 2s;
-// On average, since the allocator gives back whole runs of pages.
-constexpr size_t kGivenBackAtOnce = 4 * kMiB;
 constexpr Duration kGivenBackEvery = 100ms;
-// Of all threads together.
-constexpr size_t kThreadCacheBytes = 16 * kMiB;
 // Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
 constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
 
@@ -35,6 +29,13 @@ void tune_allocator() {}
 bool has_excess() { return false; }
 void give_back() {}
 #else
+// The buffers of one burst of large transfers, which the next would otherwise fault in again.
+constexpr size_t kKeptBytes = 32 * kMiB;
+// On average, since the allocator gives back whole runs of pages.
+constexpr size_t kGivenBackAtOnce = 4 * kMiB;
+// Of all threads together.
+constexpr size_t kThreadCacheBytes = 16 * kMiB;
+
 class Steps final : public SysAllocator {
  public:
   void* Alloc(size_t size, size_t* given, size_t alignment) override {

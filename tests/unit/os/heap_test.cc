@@ -43,10 +43,10 @@ TEST(HeapDeathTest, OnceCommittedAsksForHugePages) {
 Task<> rise_and_fall(Env& env) {
   const uint64_t before = resident_bytes_of(getpid());
   std::vector<std::string> peak(96 * kKiB, std::string(kKiB, 'x'));
-  const std::string stays = std::move(peak.back());
+  std::swap(peak.front(), peak.back());
   const uint64_t most = resident_bytes_of(getpid());
   if (most < before + 64 * kMiB) _exit(2);
-  peak.clear();
+  peak.resize(1);
   for (const Time deadline = env.now() + 60s; env.now() < deadline; co_await env.sleep(10ms)) {
     if (resident_bytes_of(getpid()) < most - 16 * kMiB) _exit(0);
   }
