@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 import subprocess
 from pathlib import Path
 from typing import Callable
@@ -178,3 +179,16 @@ def test_the_configuration_keeps_its_mode_and_owner(cluster: Cluster) -> None:
     cluster.cli("node", "replace-drive", "node0.1", folder(cluster, "new"), *SIZES)
     after = cluster.config.stat()
     assert (after.st_mode, after.st_uid, after.st_gid) == (0o100640, before.st_uid, before.st_gid)
+
+
+def test_the_configuration_keeps_its_access_list(cluster: Cluster) -> None:
+    # What `setfacl -m u:1234:r` makes of mode 600: the owner, a user, the group, the mask, others.
+    entries = ((1, 6, -1), (2, 4, 1234), (4, 0, -1), (16, 4, -1), (32, 0, -1))
+    name = "system.posix_acl_access"
+    listed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *each) for each in entries)
+    try:
+        os.setxattr(cluster.config, name, listed)
+    except OSError:
+        pytest.skip("needs a file system with access lists")
+    cluster.cli("node", "replace-drive", "node0.1", folder(cluster, "new"), *SIZES)
+    assert name in os.listxattr(cluster.config) and os.getxattr(cluster.config, name) == listed

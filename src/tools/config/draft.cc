@@ -4,10 +4,13 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <sstream>
 
 #include "runtime/os/files.h"
@@ -19,6 +22,15 @@ namespace {
 constexpr mode_t kForAllToRead = S_IRUSR | S_IRGRP | S_IROTH;
 
 namespace fs = std::filesystem;
+
+// Whether it could, or there is none.
+bool copy_access_list(const fs::path& from, const fs::path& to) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = getxattr(from.c_str(), kName, list.data(), list.size());
+  if (size < 0) return errno == ENODATA || errno == ENOTSUP;
+  return setxattr(to.c_str(), kName, list.data(), static_cast<size_t>(size), 0) == 0;
+}
 
 template <class T>
 std::string literal(const T& value) {
@@ -143,7 +155,8 @@ void Draft::save(const Examined& examined) const {
   struct stat former{};
   if (stat(file_.c_str(), &former) == 0) {
     // Only root may give a file away. Anybody else's must stay readable to the roles.
-    if (chown(next.c_str(), former.st_uid, former.st_gid) != 0) former.st_mode |= kForAllToRead;
+    if (chown(next.c_str(), former.st_uid, former.st_gid) != 0 || !copy_access_list(file_, next))
+      former.st_mode |= kForAllToRead;
   } else {
     former.st_mode = S_IWUSR | kForAllToRead;
   }
