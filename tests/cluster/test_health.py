@@ -160,10 +160,23 @@ def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Clust
 def test_a_node_waits_for_a_bind_mount_but_not_for_a_sandbox(
     make_cluster: Callable[..., Cluster]
 ) -> None:
-    def start_with(source: str) -> None:
+    def start_with(source: str, status: int | None = 0) -> None:
         script = f'mount --bind "$0/{source}" "$0/node0" && exec "$1" dev start "$0" node0'
-        run("unshare", "--mount", "sh", "-c", script, cluster.dir, cluster.program, env=cluster.env)
-        cluster.wait_for_health("ok")
+        words = ("unshare", "--mount", "sh", "-c", script, cluster.dir, cluster.program)
+        run(*words, env=cluster.env, status=status)
+        if status == 0:
+            cluster.wait_for_health("ok")
+
+    def expect_wait(start: Callable[[], object]) -> None:
+        known = len(cluster.log("node0"))
+        start()
+        wait_until(
+            lambda: any(own.iterdir()) or "is not mounted" in cluster.log("node0")[known:],
+            "its start",
+        )
+        assert not any(own.iterdir())
+        if cluster.processes()["node0"]["pid"]:
+            cluster.kill("node0")
 
     if run("unshare", "--mount", "true", status=None).returncode != 0:
         pytest.skip("only root may mount")
@@ -179,11 +192,8 @@ def test_a_node_waits_for_a_bind_mount_but_not_for_a_sandbox(
     own.mkdir()
     start_with("elsewhere")
     cluster.kill("node0")
-    cluster.cli("dev", "start", cluster.dir, "node0", status=None)
-    wait_until(lambda: any(own.iterdir()) or "is not mounted" in cluster.log("node0"), "its start")
-    assert not any(own.iterdir())
-    if cluster.processes()["node0"]["pid"]:
-        cluster.kill("node0")
+    expect_wait(lambda: cluster.cli("dev", "start", cluster.dir, "node0", status=None))
+    expect_wait(lambda: start_with("node0", status=None))  # A sandbox's mount does not pass for it.
     start_with("elsewhere")
 
 

@@ -152,8 +152,8 @@ void require_mounted(const Path& path, const Path& note) {
   for (const std::string& line : mounts_noted_in(note)) {
     const bool is_bind = line.starts_with(kBindMark);
     const std::string former = line.substr(is_bind ? kBindMark.size() : 0);
-    if (!is_within(resolved(path), former)) continue;
-    if (is_bind ? is_mounted_on(former) : is_within(mount_point_of(path), former)) continue;
+    if (!is_within(resolved(path), former) || is_within(mount_point_of(path), former)) continue;
+    if (is_bind && hides_another_folder(former)) continue;
     throw Error(Code::kUnavailable,
                 "{} was on a file system at {}, which is not mounted: mount it, or a new one in "
                 "its place. If it is "
