@@ -115,3 +115,5 @@ def test_a_full_pool_says_which_domains_need_a_drive(make_cluster: Callable[...,
     for node in ("node1", "node2"):
         add_drive(node)
     wait_until(lambda: not advice(), "the end of the warnings")
+    guest = cluster.open("d")
+    wait_until(lambda: accepted(guest, os.urandom(256 * KIB), SIZE - MIB), "room for the guest")
