@@ -166,6 +166,18 @@ std::optional<uint64_t> fitting_limit(const pb::ClusterView& view, const pool::T
   return limit < present && limit >= present - present / 128 ? present : limit;
 }
 
+// The takers, and the absent nodes that have copies, as those last were.
+pool::Takers with_absent(const pb::ClusterView& view, pool::Takers takers) {
+  for (const pb::NodeView& node : view.nodes()) {
+    if (cluster::is_readable(node) || node.node().draining()) continue;
+    const auto has_it = [&](const pb::GroupView& each) {
+      return std::ranges::count(each.group().nodes(), node.node().id()) > 0;
+    };
+    if (std::ranges::any_of(view.groups(), has_it)) takers.push_back(&node);
+  }
+  return takers;
+}
+
 bool keeps_most_back(const std::optional<Room>& room) {
   return room && room->kept_back > 2 * room->capacity;
 }
@@ -206,7 +218,9 @@ uint64_t next_pool_limit(const pb::ClusterView& view) {
   const std::optional<uint64_t> limit = fitting_limit(view, takers);
   if (!limit) {
     // The return of a node can only add to this.
-    const uint64_t least = rebuildable_domain(view, takers, 0);
+    uint64_t least = rebuildable_domain(view, takers, 0);
+    // The rest are too few to tell by, yet their file systems may have regained room.
+    if (least == 0) least = rebuildable_domain(view, with_absent(view, takers), 0);
     return is_lower(least, view) ? present : least;
   }
   if (!takes_too_much(*limit, view, takers)) return *limit;

@@ -1,5 +1,6 @@
 // Guests cannot take the room that the rebuild of a failure domain needs.
 #include "unit/host/clone_pool.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -97,7 +98,36 @@ class KeptRoomOfThree : public testing::Test, protected FillablePool {
     world.run_for(3s);
   }
 
+  // As much, but so late that guests have the room for a rebuild.
+  void shorten_filled_file_systems() {
+    world.run_for(30s);
+    for (sim::Member* node : nodes)
+      node->pool().most_bytes = std::max(blank_bytes + 32 * kMiB, node->pool().allocated_bytes());
+    world.run_for(3s);
+  }
+  // Guests then start to overwrite it.
+  void take_snapshot_of(uint64_t bytes) {
+    ASSERT_TRUE(fill(bytes));
+    pb::SnapshotRequest request;
+    request.set_snapshot(snapshot);
+    command(admin::kCreateSnapshot, request);
+    filled = 0;
+  }
+  void expect_removal_from_full_pool_frees(uint64_t bytes) {
+    ASSERT_FALSE(fill());
+    world.run_for(10s);
+    const uint64_t used = status().pool().used_bytes();
+    pb::RemoveRequest removal;
+    removal.add_names(snapshot);
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+    world.run_for(1min);
+    EXPECT_LT(status().pool().used_bytes(), used - bytes);
+    EXPECT_TRUE(fill((filled + 2) * kPieceBytes));
+  }
+
   const std::vector<sim::Member*> nodes = stage.cluster.members(sim::Role::kNode);
+  const uint64_t blank_bytes = nodes[0]->pool().allocated_bytes();
+  const std::string snapshot = "desk0@s";
 };
 
 TEST_F(KeptRoomOfThree, IsNotTakenWhileANodeIsAwayThoughTheManagerNeverKnewItsSize) {
@@ -174,12 +204,55 @@ TEST_F(KeptRoomOfThree, IsThereThoughTwoFileSystemsCannotHoldTheirPools) {
   EXPECT_TRUE(becomes_whole()) << problems();
 }
 
+TEST_F(KeptRoomOfThree, ShouldBeThereThoughOneFileSystemCannotHoldItsPool) {
+  shorten_file_systems(1);
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  nodes[2]->process.kill();
+  expect_to_fail("the lost machine is rebuilt", becomes_whole());
+}
+
+TEST_F(KeptRoomOfThree, ShouldBeThereThoughTheFileSystemsRunShortUnderAWellFilledPool) {
+  ASSERT_TRUE(fill(26 * kMiB));
+  shorten_filled_file_systems();
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  kill_fullest_node();
+  expect_to_fail("the lost machine is rebuilt", becomes_whole());
+}
+
 TEST_F(KeptRoomOfThree, GuestsGetTheRoomThatTheFileSystemsRegain) {
   shorten_file_systems(3);
   ASSERT_FALSE(fill());
   for (sim::Member* node : nodes) node->pool().most_bytes = UINT64_MAX;
   world.run_for(10s);
   EXPECT_TRUE(fill(40 * kMiB));
+}
+
+TEST_F(KeptRoomOfThree, AndSoTheyDoWhileANodeIsAway) {
+  plan.repair_delay = 1h;
+  restart_manager();
+  shorten_file_systems(3);
+  ASSERT_FALSE(fill());
+  nodes[2]->process.kill();
+  world.run_for(10s);
+  for (sim::Member* node : nodes) node->pool().most_bytes = UINT64_MAX;
+  world.run_for(10s);
+  EXPECT_TRUE(fill(40 * kMiB));
+}
+
+TEST_F(KeptRoomOfThree, ASnapshotIsFreedAtTheLimitOfShortFileSystems) {
+  shorten_file_systems(3);
+  take_snapshot_of(9 * kMiB);
+  expect_removal_from_full_pool_frees(15 * kMiB);
+}
+
+TEST_F(KeptRoomOfThree, ASnapshotIsFreedAtTheEndOfFileSystemsThatRanShortTooLateForALimit) {
+  take_snapshot_of(12 * kMiB);
+  ASSERT_TRUE(fill(14 * kMiB));
+  shorten_filled_file_systems();
+  ASSERT_EQ(status().kept_back_bytes(), 0);
+  expect_removal_from_full_pool_frees(20 * kMiB);
 }
 
 TEST(KeptRoomOfTwo, ASmallThirdNodeTakesNoneFromGuests) {
