@@ -15,6 +15,9 @@ constexpr size_t kTurnsInTheCluster = 512;
 constexpr size_t kLeastTurns = 2;
 constexpr Duration kTurnCountsFor = 2s;
 constexpr Duration kAskAgainAfter = 100ms;
+// To restore a tail's lost copies may then take 5/6 of the repair delay.
+constexpr Duration kMostForLostDisks = 4s;
+constexpr int kPausesInARepairDelay = 6;
 
 }  // namespace
 
@@ -27,16 +30,32 @@ bool RecoveryTurns::has_room_for(Need need) const {
          *std::prev(taken_.end(), static_cast<ptrdiff_t>(share)) + kTurnCountsFor <= env_.now();
 }
 
+Duration RecoveryTurns::longest_pause() const {
+  const Duration repair_delay = 1ms * static_cast<int64_t>(directory_.view().repair_delay_ms());
+  return std::min(kMostForLostDisks, repair_delay / kPausesInARepairDelay);
+}
+
+// Neither a takeover that is stuck nor a stream of them holds a disk up for longer.
+bool RecoveryTurns::yields(Time asked) const {
+  return !takeovers_.empty() && env_.now() < std::min(asked, takeovers_.back()) + longest_pause();
+}
+
+RecoveryTurns::Turn RecoveryTurns::enter(std::list<Time>& list) {
+  return {nullptr, [this, &list, place = list.insert(list.end(), env_.now())](void*) {
+            list.erase(place);
+            if (&list == &taken_ || list.empty()) freed_.notify_all();
+          }};
+}
+
+RecoveryTurns::Turn RecoveryTurns::go_first() { return enter(takeovers_); }
+
 Task<RecoveryTurns::Turn> RecoveryTurns::take(Need need, std::function<bool()> cannot_wait) {
   ++waiting_[std::to_underlying(need)];
   const absl::Cleanup leave = [&] { --waiting_[std::to_underlying(need)]; };
-  while (!has_room_for(need) && !cannot_wait()) {
+  for (const Time asked = env_.now(); (yields(asked) || !has_room_for(need)) && !cannot_wait();) {
     co_await freed_.wait_until(env_.now() + kAskAgainAfter);
   }
-  co_return Turn(nullptr, [this, place = taken_.insert(taken_.end(), env_.now())](void*) {
-    taken_.erase(place);
-    freed_.notify_all();
-  });
+  co_return enter(taken_);
 }
 
 Task<RecoveryTurns::Turn> RecoveryTurns::take_if_harmless(std::function<Task<bool>()> hurts,

@@ -3,7 +3,8 @@
 //
 // When a rack dies, every disk of the site wants those at once. They would fill the managers'
 // queues for seconds, each holding its disk's lock, just when the rack's own disks must be taken
-// over. And the destages would fill the links of the nodes that are left.
+// over. And the destages would fill the links of the nodes that are left. So a host that is taking
+// lost disks over gives no turn at all, for some seconds.
 #pragma once
 
 #include <array>
@@ -36,12 +37,20 @@ class RecoveryTurns {
   // the destage before it can have shown what it does.
   Task<Turn> take_if_harmless(std::function<Task<bool>()> hurts, std::function<bool()> cannot_wait);
 
+  // For the takeover of a lost host's disk. Like a turn, it counts only for so long.
+  Turn go_first();
+  // How long records may stay short of a copy for the sake of a lost disk's client.
+  Duration longest_pause() const;
+
  private:
   bool has_room_for(Need need) const;
+  bool yields(Time asked) const;
+  Turn enter(std::list<Time>& list);
 
   Env& env_;
   const cluster::Directory& directory_;
-  std::list<Time> taken_;  // oldest first
+  std::list<Time> taken_;      // oldest first
+  std::list<Time> takeovers_;  // likewise
   std::array<size_t, std::to_underlying(Need::kDestage) + 1> waiting_{};
   Condition freed_;
   Time next_question_ = Time::min();

@@ -31,9 +31,6 @@ constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 constexpr Duration kClientComesWithin = 2s;
 // This host's disks may be the first of thousands that one command attaches.
 constexpr Duration kLaterForEachName = 1ms;
-// Meanwhile nothing restores a tail's lost copies, which may then take 5/6 of the repair delay.
-constexpr Duration kLongestPause = 4s;
-constexpr int kPausesInARepairDelay = 6;
 
 template <class Kept>
 Task<> keeping(Kept /*alive*/, Task<> call) {
@@ -552,6 +549,8 @@ void OwnedDisks::spawn_for(DiskId disk, Task<> work) {
 
 Task<> OwnedDisks::open(OwnedDisk& owned, pb::AttachOrder order, Wish wish) {
   disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
+  const bool is_of_lost_host = order.has_read_by_ns() || order.verdict().owner_session() != 0;
+  const auto first = is_of_lost_host ? context_.recovery.go_first() : nullptr;
   owned.disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
   owned.tenancy.emplace(tenancies_, *owned.disk);
   disk::Pause pause;
@@ -567,9 +566,7 @@ Task<OwnedDisks::Edit> OwnedDisks::await_client(OwnedDisk& owned, Edit attach, u
                                                 disk::TakeoverTimes::Stopwatch& stopwatch) {
   if (owned.wanted.is_ready() || !is_done(attach, owned.disk->record())) co_return {};
   Env& env = context_.env;
-  const Duration repair_delay =
-      1ms * static_cast<int64_t>(context_.directory.view().repair_delay_ms());
-  const Time latest = env.now() + std::min(kLongestPause, repair_delay / kPausesInARepairDelay);
+  const Time latest = env.now() + context_.recovery.longest_pause();
   const Duration patience = kClientComesWithin + kLaterForEachName * names;
   const auto deadline = [&] { return std::min(latest, attended_at + patience); };
   attended_at = env.now();

@@ -356,6 +356,33 @@ TEST_P(AttachAfterALoss, EndsTheOldEpochsThoughNoClientComes) {
   for (const auto& client : rack.start(attached)) EXPECT_EQ(client->read(0), 1);
 }
 
+// Their logs were in the lost rack too.
+TEST_P(AttachAfterALoss, ComesBeforeTheEpochsOfItsHostsOtherDisks) {
+  DoomedRack rack(GetParam(), 12);
+  pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  pb::CloneRequest clones;
+  clones.set_snapshot("gold@v2");
+  pb::AttachRequest others;
+  for (const size_t host : DoomedRack::kOthers) {
+    clones.set_name(fmt::format("other{}", host));
+    rack.command(admin::kClone, clones);
+    others.add_names(clones.name());
+    others.add_hosts(sim::Cluster::host_name(host));
+  }
+  const auto survivors = rack.start(rack.command(admin::kAttach, others));
+  for (const auto& client : survivors) client->write(0, 1);
+  const ProbeCount epochs("disk.epoch_replaced");
+  rack.cut_power(2s);
+  const pb::Outcomes attached = rack.command(admin::kAttach, request);
+  const auto before = epochs();
+  rack.world.run_for(1500ms);
+  for (const auto& client : survivors) client->write(0, 2);
+  EXPECT_EQ(epochs(), before);
+  const auto clients = rack.start(attached);
+  rack.world.run_for(200ms);
+  EXPECT_GT(epochs(), before);
+}
+
 TEST_P(AttachAfterALoss, EndsTheOldEpochInTheCommitThatLetsItsClientIn) {
   DoomedRack rack(GetParam(), 1);
   const uint64_t old_term = rack.disks().front().term();
