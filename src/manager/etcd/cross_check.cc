@@ -25,6 +25,7 @@ CrossCheck::CrossCheck(Env& env, Options options, Gateway& gateway)
       options_(std::move(options)),
       gateway_(gateway),
       compared_in_(options_.endpoints.size()),
+      compared_start_(options_.endpoints.size()),
       comparison_(env, options_, kRestPerPage),
       comparer_(env) {
   comparer_.spawn(keep_comparing());
@@ -219,14 +220,30 @@ Task<> CrossCheck::prepare_commit(const CommitBatch& batch, Duration timeout) {
   }
 }
 
+// Members start from their own disks only in a new term. But a lost rack brings an election alone,
+// and to confirm its takeovers' commits would double their cost.
+Task<> CrossCheck::renew_trust(size_t place, uint64_t term) {
+  const std::string start = compared_start_[place];
+  if (term <= compared_in_[place] || start.empty()) co_return;
+  const std::optional<std::string> present = co_await first_check_.start_of(place);
+  if (compared_start_[place] != start) co_return;
+  if (present == start) {
+    compared_in_[place] = std::max(compared_in_[place], term);
+  } else {
+    compared_start_[place].clear();
+  }
+}
+
 Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
                                   Answer<pb::CommitReply> answer, Revision floor,
                                   Duration timeout) {
   if (members_.empty()) co_return revision_check_.note(*batch, answer);
   co_await confirm_failures(*batch, answer, timeout);
+  co_await renew_trust(answer.place, answer.term);
   const bool fell = answer.revision < floor;
   if (!fell && answer.term <= compared_in_[answer.place]) co_return;
   if (fell) suspect();
+  probe("etcd.commit_checked");
   const Result<Read> seen =
       co_await attempt(read(std::make_shared<ReadBatch>(batch->effects()), timeout));
   if (seen && seen->place == answer.place && fell == (seen->revision < floor)) co_return;
@@ -246,6 +263,10 @@ void CrossCheck::suspect() {
 
 Task<> CrossCheck::compare() {
   const uint64_t term = term_;
+  std::vector<Task<std::optional<std::string>>> questions;
+  questions.reserve(members_.size());
+  for (size_t i = 0; i < members_.size(); ++i) questions.push_back(first_check_.start_of(i));
+  const auto starts = co_await gather(env_, std::move(questions));
   const Comparison::Finding finding = co_await comparison_.run();
   if (finding.compared.size() < (members_.empty() ? 1 : 2)) {
     throw Error(Code::kUnavailable, "too few members of etcd answer");
@@ -253,11 +274,15 @@ Task<> CrossCheck::compare() {
   if (finding.dispute.empty()) {
     revision_check_.start_from(comparison_.sound_records());
     probe("etcd.copies_agree");
-    for (const Comparison::Member& member : finding.compared) compared_in_[member.place] = term;
+    for (const Comparison::Member& member : finding.compared) {
+      compared_in_[member.place] = term;
+      if (!members_.empty()) compared_start_[member.place] = starts[member.place].value_or("");
+    }
     dispute_.clear();
     if (members_.empty() || finding.all_answer_commits()) co_return;
     throw Error(Code::kUnavailable, "a member answers no commit, so it is compared again");
   }
+  std::ranges::fill(compared_start_, "");
   const std::string dispute =
       finding.outvoted.empty()
           ? finding.impasse()

@@ -25,7 +25,7 @@ class CrossCheck {
   // Throws as read() does if a lone member would compare a damaged revision.
   Task<> prepare_commit(const CommitBatch& batch, Duration timeout);
   // One member says whether a commit was applied. This throws kUnavailable unless a second agrees,
-  // if it says no, its copy has not been compared since the last election, or its revision is below
+  // if it says no, its copy has not been compared since it started, or its revision is below
   // `floor`.
   Task<> confirm_commit(std::shared_ptr<const CommitBatch> batch, Answer<pb::CommitReply> answer,
                         Revision floor, Duration timeout);
@@ -57,6 +57,7 @@ class CrossCheck {
                                Duration timeout);
   Task<> confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
                           Duration timeout);
+  Task<> renew_trust(size_t place, uint64_t term);
   Task<> keep_comparing();
   Task<> compare();
 
@@ -68,6 +69,7 @@ class CrossCheck {
   uint64_t term_ = 0;
   Condition elected_;
   std::vector<uint64_t> compared_in_;  // the term in which each member last agreed with the others
+  std::vector<std::string> compared_start_;   // of its process then, unless that has ended
   std::pair<uint64_t, uint64_t> checked_in_;  // a lone member's cluster and term, likewise
   Semaphore checking_{1};
   Comparison comparison_;

@@ -15,7 +15,6 @@ FirstCheck::FirstCheck(Env& env, const Options& options, Comparison& comparison)
       http_(env, options.credentials, {}),
       checked_(options.endpoints.size()) {}
 
-// Empty if it does not say, and nothing if it does not answer.
 Task<std::optional<std::string>> FirstCheck::start_of(size_t place) {
   const std::string url = fmt::format("https://{}/metrics", options_.endpoints[place]);
   const Http::Response response = co_await http_.get(url, 2s);

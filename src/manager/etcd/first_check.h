@@ -23,6 +23,8 @@ class FirstCheck {
 
   // For members that gave the same answer. Throws kUnavailable unless one of them is sound.
   Task<> require_any(std::vector<Voice> voices);
+  // When that member's process started. Empty if it does not say, and nothing if it is silent.
+  Task<std::optional<std::string>> start_of(size_t place);
 
  private:
   struct Checked {
@@ -30,7 +32,6 @@ class FirstCheck {
     std::string started;  // as its metrics say
   };
 
-  Task<std::optional<std::string>> start_of(size_t place);
   Task<> check(Voice voice, std::string started);
 
   const Options& options_;
