@@ -87,6 +87,8 @@ Task<> CrossCheck::try_to_confirm(Hearing& hearing, size_t place) {
   } else if (!read) {
     ++hearing.failures;
     hearing.reason = read.error().what();
+    if (read.error().code() == Code::kUnavailable && !hearing.unavailable)
+      hearing.unavailable = place;
     // kStale: it lacks a revision that the other has, though perhaps only by a compaction.
     if (read.error().code() == Code::kDamaged || read.error().code() == Code::kStale) suspect();
   }
@@ -144,7 +146,13 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
   if (hearing.first->place == order.back()) order.pop_back();
 
   size_t asked = 1;
+  bool has_second_round = false;
   for (Time slow_at = env_.now() + kSlowSecond; !hearing.confirmed;) {
+    // It may only have lacked a leader, and the one that is left may be the leader that has died.
+    if (hearing.unavailable && asked == order.size() && hearing.failures < asked &&
+        !std::exchange(has_second_round, true)) {
+      order.push_back(*hearing.unavailable);
+    }
     if (hearing.failures == order.size()) {
       probe("etcd.read_unconfirmed");
       if (gateway_.current() == hearing.first->place) {
@@ -156,6 +164,7 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
     if (asked < order.size() && (hearing.failures == asked || env_.now() >= slow_at)) {
       seconds.spawn(try_to_confirm(hearing, order[asked++]));
       slow_at = env_.now() + kSlowSecond;
+      continue;
     }
     co_await hearing.news.wait_until(asked < order.size() ? slow_at : kNever);
   }

@@ -43,7 +43,8 @@ class CrossCheck {
     std::optional<Read> confirmed = std::nullopt;
     std::vector<FirstCheck::Voice> voices = {};  // that gave that
     size_t failures = 0;
-    std::string reason = {};  // for the last of those
+    std::string reason = {};                           // for the last of those
+    std::optional<size_t> unavailable = std::nullopt;  // the place of the first that was
     Condition news = {};
   };
 
