@@ -12,8 +12,24 @@ constexpr Duration kRemembered = 24h;
 // A wrong one counts against its address once in this time, however often it is sent.
 constexpr Duration kWrongRemembered = 1min;
 constexpr absl::string_view kScheme = "Bearer ";
+constexpr Duration kRecallTimeout = 1s;
+
+Task<> recall_from(rpc::Caller& manager, pb::TokenQuery query, Promise<pb::TokenList> first) {
+  const auto found = co_await attempt(manager.call(admin::kListTokens, query, kRecallTimeout));
+  if (found) first.set(*found);
+}
 
 }  // namespace
+
+// Any manager will do. The client would first wait for one that has just been lost.
+Task<pb::TokenList> Authenticator::recall(pb::TokenQuery query) {
+  query.set_from_memory(true);
+  const Promise<pb::TokenList> first;
+  TaskGroup questions(env_);
+  for (const std::string& manager : managers_)
+    questions.spawn(recall_from(network_.peer(manager), query, first));
+  co_return co_await first.get(env_.now() + kRecallTimeout);
+}
 
 Task<std::optional<pb::Token>> Authenticator::last_token_of(const Request& request) {
   if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) co_return std::nullopt;
@@ -21,9 +37,8 @@ Task<std::optional<pb::Token>> Authenticator::last_token_of(const Request& reque
   const auto known = look_ups_.find(admin::sha256(text));
   if (known == look_ups_.end() || known->second.is_wrong) co_return std::nullopt;
   std::optional<pb::Token> token = known->second.valid;
-  if (std::optional<pb::TokenQuery> query = admin::query_for_token(text); query && !token) {
-    query->set_from_memory(true);
-    const pb::TokenList found = co_await client_.call(admin::kListTokens, *query);
+  if (const std::optional<pb::TokenQuery> query = admin::query_for_token(text); query && !token) {
+    const pb::TokenList found = co_await recall(*query);
     if (!found.tokens().empty() && admin::is_text_of(found.tokens(0), text))
       token = found.tokens(0);
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "protocol/admin/client.h"
 #include "protocol/admin/tokens.h"
@@ -15,7 +16,12 @@ namespace millpond::api {
 
 class Authenticator {
  public:
-  Authenticator(Env& env, admin::Client& client) : env_(env), client_(client), tasks_(env) {}
+  Authenticator(rpc::Network& network, std::vector<std::string> managers, admin::Client& client)
+      : env_(network.env()),
+        network_(network),
+        managers_(std::move(managers)),
+        client_(client),
+        tasks_(env_) {}
 
   // Throws a Refusal, or kUnavailable.
   Task<pb::Token> token_of(const Request& request);
@@ -32,9 +38,12 @@ class Authenticator {
   };
 
   Task<std::optional<pb::Token>> look_up(std::string text, std::string source);
+  Task<pb::TokenList> recall(pb::TokenQuery query);
   void forget_old();
 
   Env& env_;
+  rpc::Network& network_;
+  std::vector<std::string> managers_;
   admin::Client& client_;
   std::map<std::string, LookUp> look_ups_;     // by the digest of the text
   std::map<std::string, Allowance> failures_;  // by address

@@ -119,7 +119,7 @@ class Server {
         options_(options),
         client_(network, options.managers),
         cluster_{env_, client_, std::bind_front(&Server::recent_status, this)},
-        authenticator_(env_, client_),
+        authenticator_(network, options.managers, client_),
         tasks_(env_) {
     client_.can_wait = true;
   }
