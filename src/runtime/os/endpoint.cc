@@ -34,13 +34,6 @@ bool is_port(std::string_view text) {
   return error == std::errc() && end == text.end();
 }
 
-// Afterwards would be too late: a connection that begins under BBR stays paced, whatever takes its
-// place. Reno would pace it by a round trip that delayed acknowledgements make milliseconds long.
-void leave_unpaced(const Descriptor& socket) {
-  constexpr std::string_view kUnpaced = "reno";
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
-}
-
 }  // namespace
 
 std::vector<Endpoint> Endpoint::resolve(const std::string& address, Lookup lookup) {
@@ -114,6 +107,11 @@ std::string Endpoint::port() const {
 bool Endpoint::is_loopback() const {
   const std::string text = host();
   return text.starts_with("127.") || text == "::1";
+}
+
+void leave_unpaced(const Descriptor& socket) {
+  constexpr std::string_view kUnpaced = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
 }
 
 }  // namespace millpond::os

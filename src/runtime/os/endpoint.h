@@ -37,4 +37,8 @@ struct Endpoint {
   socklen_t size = sizeof storage;
 };
 
+// For TCP within a machine, where nothing is congested. It belongs before a socket connects or
+// listens: one that begins under BBR stays paced, whatever takes BBR's place.
+void leave_unpaced(const Descriptor& socket);
+
 }  // namespace millpond::os

@@ -24,11 +24,8 @@ std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
   }
   const bool is_local = is_within_machine(fd.get());
   set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  if (is_local) {
-    // Nothing on one machine is congested, and where BBR is the default it would pace our bursts.
-    constexpr std::string_view kUnpaced = "reno";
-    setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
-  }
+  // Only now is a peer at one of the machine's own addresses known for that.
+  if (is_local) leave_unpaced(fd);
   keep_asking(fd.get());
   return Socket::stream(loop, std::move(fd), is_local ? kLocalTcp : kRemoteTcp);
 }
