@@ -162,7 +162,7 @@ Task<> Boot::report() {
     std::optional<meta::Versioned<pb::Image>> image = co_await reader.get(key);
     if (!image) throw Error(Code::kNotFound, "the image is gone");
     auto& boots = *image->record.mutable_boots();
-    meta::Transaction transaction(library_.meta);
+    meta::Transaction transaction(library_.meta, meta::Urgency::kAtLeisure);
     if (parts_ == 0) {
       const std::optional<int> vacancy = vacancy_in(image->record);
       if (!vacancy) co_return library_.look_soon();
