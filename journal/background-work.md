@@ -4,7 +4,7 @@ All runs were on eight cores of a machine whose load was 40 to 140. So counts ca
 
 ## What etcd was asked
 
-480 synthetic desktops on a first morning made 20 to 50 transactions a second, and about 70 reads, each of two members. The commits were boots' reports (about 80 a second), destages (50 to 250) and marks (25).
+480 synthetic desktops on a first morning made about 27 transactions a second, and 50 reads, each of two members. The commits were boots' reports (about 55 a second), destages (up to 250) and marks (17).
 Of the reads, 20 a second were boots' reports, and as many again were hosts' looks at the images.
 
 | Change | What it does by itself |
@@ -13,6 +13,8 @@ Of the reads, 20 a second were boots' reports, and as many again were hosts' loo
 | A log's request for records that are on their way starts no destage | A fifth of all destages had been such, with 10 records each against 130. They were also never at leisure, and so took the others along: 27 transactions a second |
 | A report reads its image from the manager's memory | 20 reads a second became none. The commit compares the record anyway |
 | The catalogue is updated every 125 ms at most, not 50 | At most 8 reads a second in place of 18. A host hears of a boot up to 75 ms later |
+
+Together, in one run of each, etcd's log took 10 entries a second in place of 27, and its members got 69 requests in place of 126. etcd and the manager used 7.7 µs for each request of a guest, against 12.0. Both runs were short of cores.
 
 **Sending the lane at once** needs no message. The host sends the commit again, not at leisure, and takes the first answer. The other copy is then one whose answer was lost, which [commits](exactly-once-commits.md) already allow for. Managers of 0.9.0 ignore the flag.
 An empty commit as the signal could overtake the waiting one in the manager's checks. A beat kept by hosts' clocks would have needed those to agree.
