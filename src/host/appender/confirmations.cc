@@ -17,7 +17,7 @@ constexpr int kRoundsInFlight = 6;  // at most, since they take the link from wr
 // which more rounds do not lengthen, as they would a queue.
 constexpr Duration kBetweenRounds = 250us;
 // Further away, waking the log adds next to nothing, and a notice takes less of the link.
-constexpr Duration kFarthestTripwire = 5ms;
+constexpr Duration kFarthestTripwire = 1ms;
 // A tripwire renews no lease, so it serves only while the renewals are answered.
 constexpr Duration kLeaseLeftForTripwire = 400ms;
 

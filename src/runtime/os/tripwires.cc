@@ -69,6 +69,9 @@ class TcpTripwire final : public Tripwire {
         start_(TcpCounts::of(fd_.get()).bytes_acked) {
     constexpr std::string_view kUnpaced = "reno";
     setsockopt(fd_.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+    // Linux takes a rate of zero for none. One that began under BBR would go on being paced, and
+    // each second segment would wait for a timer.
+    set_option(fd_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, 0);
     set_option(fd_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
     reset_at_close(fd_.get());
     require_option<int>(fd_.get(), SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_OPT_TSONLY,
