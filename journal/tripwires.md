@@ -1,0 +1,53 @@
+# Letting the nodes' kernels confirm reads
+
+Confirming was over half of a recorded boot's wait, mostly for the logs' threads to get a core. No sound rule avoids [the round trip](confirming-reads.md), but the far kernel can make it.
+82c71333 has [tripwires](../docs/dev/formats/tripwires.md), and that page has the argument for promise 2.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who may acknowledge | Both kernels sign each segment with a random key, by TCP's MD5 option. A proxy is shut out for good, even one that comes into the path later | The plan had the host overfill the log's window once, and then compare counts. That cannot see a proxy that arrives while the host is paused. Not built. The comparison remains, to find a stack that does not sign |
+| The port | The log's own. A tripwire is known by its segment size, and gets its key once it is connected | A second port, which firewalls would have had to open |
+| A former process's sockets | They bear the node's id, and a start waits until the kernel lists none. They also keep the port | The port alone, which misses a start on another port |
+| Noting the terms | A call when a read names a new disk | Naming the tripwire in every renewal, which costs idle hosts too |
+| A cheaper authenticated answer | | A model with datagrams saved 7 of 46 µs (9b53430e): the wake-up is the cost. A filter in the kernel would need privileges. Neither was tried again |
+| Letting a fetch or a write confirm | | Not built. A write that was sent before the read came proves nothing, and about 85% of a boot's reads of an image fetch nothing |
+
+## Gains
+
+fio read cached blocks through one host, which was in a network namespace of its own. A relay between two TUN devices delayed each packet, and connections were encrypted.
+That relay does the far kernel's work on its one core, a packet after another, which counts against tripwires. Each figure is one run of 1.5 s. "Before" is d517da58.
+
+| Delay each way | Reads | Median/p99 before, µs | With tripwires | CPU before, µs a read: host; nodes | With tripwires |
+|---|---|---|---|---|---|
+| 25 µs | One each ms | 305/1,810 | 237/586 | 125; 102 | 118; 23 |
+| | Depth 1 | 228/1,106 | 196/553 | 81; 56 | 86; 7 |
+| | Depth 16 | 358/1,270 | 297/799 | 11; 6 | 13; 1 |
+| 250 µs | One each ms | 889/2,474 | 782/2,179 | 188; 187 | 189; 43 |
+| | Depth 1 | 766/2,245 | 692/1,794 | 119; 98 | 114; 18 |
+| | Depth 16 | 913/2,179 | **971**/1,712 | 17; 9 | **27**; 1 |
+| 100 µs, with busy programs on the nodes' two cores | One each ms | 391/1,483 | 309/**3,785** | 90; 96 | 115; 29 |
+| | Depth 1 | 371/1,106 | 297/**5,210** | 70; 57 | 105; 13 |
+| | Depth 16 | 717/2,114 | 553/**3,817** | 14; 8 | 14; 1 |
+
+The last three p99s were not explained. fio could share cores with those programs. A lone read takes about 520 bytes of the host's uplink against 350, and 165 of its downlink against 350.
+
+240 recorded boots, on eight cores that compilers also used, waited 23.6 s against 36.2, with nodes' CPU at 25 µs a request against 39, and hosts' at 85 against 93. Those are single runs, minutes apart, and the machine
+was overloaded: a quiet one gives about 5 s. So they do not show whether the trial's 2.5 s is reached.
+
+## What failed
+
+- **The first two segments of each tripwire were dropped, between namespaces only.** The kernel had signed them as one packet, to be divided later. Resending mended it after 0.4 s, and left a window of three segments. Each segment is now a record of its own.
+- **Tripwires were paced.** One that begins under BBR stays so under Reno. Each second segment waited for a timer, which was a fifth of the host's profile. That took all the gain: 717 µs against 692 at a delay of 250 µs, for 163 µs of the host's CPU against 95.
+- **At a round trip of 4 ms they gained nothing,** while still paced, and took more of the uplink: 167 bytes a read against 123, at depth 16. So logs whose quickest answer takes 1 ms get notices, as before. The limit was 5 ms at first.
+- **With 0.5% of packets lost,** likewise, 99% of reads fell back to notices, since a lost segment is resent after 0.2 s. The median was 440 µs against 391, and 676 against 700 at depth 16.
+- One break, which answered a question one pull too early, went unnoticed until the test let the tripwire fall quiet first.
+
+## Tests
+
+`tripwires.toml` has ten breaks, and each failed its test. The simulator's seeds lose resets, let anchors outlive their process, and put hosts behind proxies. They do not stop a host's clock: `TripwiredAtRandom` does.
+On real processes, a host was stopped with its clock while resets were dropped, its disk was written elsewhere, and it was woken beside stopped nodes. It gave no old bytes, also after the nodes had restarted, and with their anchors held by another process, on the same ports and on new ones.
+The kernel's cut after 4 s of silence has no test.
+
+The fixture `Confirming` and `Assumptions.ConfirmingAReadCostsNoMoreOnAHostWithManyDisks` count notices, and so now run where no tripwire can be laid. Their limits are unchanged.
