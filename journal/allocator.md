@@ -24,3 +24,12 @@ So `os::Heap` still grows it in steps that a worker touches, and now does so for
 - Sizes are rounded up by as much as a quarter. A block with its header takes 4.8 KiB, and took 4.2.
 - It gives back whole runs of free pages, by default for a share of all that is freed. That took a committed heap's pages away, so `os::Heap` decides when.
 - Keys are wiped by their owners before they are freed, so nothing changes there. Of 300 children forked while three threads allocated, none hung.
+
+Eight disks flat out on a host of 512 MiB, by fio, through five mixes of 4 KiB to 1 MiB, in one run each:
+
+| | The peak, MiB | After 8 s of rest | Page faults |
+|---|---|---|---|
+| glibc | 504 | 504 | 121,000 |
+| tcmalloc | 473 | 267 | 187,000 |
+
+After the small requests alone it had reached 392 MiB, against 345. An idle process takes about 4 MiB more.
