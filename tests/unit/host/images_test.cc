@@ -296,6 +296,17 @@ TEST_F(Images, ABusyHostKeepsAheadOfAGuestThroughASetThatMemoryCannotHold) {
   EXPECT_LT(cache.node_read_bytes() + cache.fetched_ahead_bytes(), cache.read_bytes() * 11 / 10);
 }
 
+TEST_F(Images, AHostKeepsAheadOfAGuestOnANetworkWithDelayOfItsOwn) {
+  const Reads reads = boot_reads(1);
+  boot(2, "golden-0001", reads);
+  host(0).process.network_delay = 5ms;
+  sim::NbdClient client = open(0, "golden-0002");
+  for (const uint64_t block : reads) request(client, nbd::kCmdRead, block, kReadBlocks);
+  const pb::CacheReport cache = report_now(0);
+  EXPECT_LT(cache.node_read_bytes(), cache.read_bytes() / 10);
+  EXPECT_LT(cache.node_read_bytes() + cache.fetched_ahead_bytes(), cache.read_bytes() * 12 / 10);
+}
+
 TEST_F(Images, AfterARestartBootsComeFromTheFile) {
   learn();
   warm(0, "golden@v1");
