@@ -84,3 +84,37 @@ Unrelated changes moved seed 1 to 111 ms, and a [fix to trial writes](bugs/later
 | The same for a host that has guests and is not busy (6edb7e43) | 69, 54, 88, 93, 141 and 55 on seeds 1, 2, 3, 6, 7 and 8 |
 
 The second points at the cause, but one seed still misses, and its cost to a real storm's hits was not timed. Neither is kept.
+
+## What else filled the links
+
+With [strides](following-boots.md#strides), no host fetched anything ahead in the worst seconds that I traced, and four seeds still missed. A trace of every write to a socket showed three more senders.
+Any change draws each seed afresh, so the rows show only the spread.
+
+| Each row adds to the one before | Runs that missed | The longest waits, ms |
+|---|---|---|
+| Before | 8 of 12 | 91 to 156 |
+| Strides (5cab61cc) | 4 of 12 | 58 to 149, and 424 |
+| A link's measurement begins with 16 KiB (8ca1bc87). Five hosts at once had sent 256 KiB to full links, which made more of them suspect | 0 of 4 | Under 55 to 99 |
+| A trickle's slice waits for the last to leave (3d2ec902). Slices had grown to 500 KB, and now to 62 | 3 of 8 | 36 to 149 |
+| No trickle begins while it would queue for memory (1bdf65f8). Such a wait ends all the host's trickles, and one with about ten disks had sent 3 MB to each of three nodes | 1 of 12 | 45 to 87, and 125 |
+| The same, among later changes | 1 of 12 | 47 to 85, and 148 |
+| And at 0fe5d694 | 0 of 12 | 41 to 91; 41 on seed 1 |
+
+**So about one run in eighteen still misses.** The 125 ms came as the lost disks were taken over: two managers each sent one node the same 265 KB of changes for its copy of etcd, beside the surveys. The 148 was not traced.
+Destages that are due by age, and those whose time to yield is over, still do not trickle.
+
+A wrong guess: that fetching more gently still would help. With a third of the margin and four times the pause, seeds 1 and 7 had 100 and 128 ms against 87 and 94.
+
+## The other drills, at 5cab61cc
+
+Nothing was done for these.
+
+| Drill | Seeds of twelve that missed | |
+|---|---|---|
+| `tenants-reading` | None | The links' use is 97 to 99% |
+| `tenants-apart` | 3, 4, 7 | 0.53 to 0.69, against 0.7. Seed 1 has 0.77 |
+| `jitter` | 4, 6 | Writes take 706 and 1,018 ms once a node all but stops. Not traced |
+| `narrow-nodes-short-queues` | | It has gone with its setting |
+
+`overload-packed` had 92.9% on seed 1. Of the 2,973 segments of its last minute, 1,599 had under 16 blocks.
+Keeping 30% of a log in place of 22% gave 95.3 and 95.5% on two seeds, and 36% gave 90 and 92. That was left alone, since real storms' records would then fill most of a log.

@@ -35,3 +35,15 @@ The fault comes 7 s into 15. These are three runs of commit 7028fd5 on an idle 3
 | The same: desktops of those hosts | 2,373, 2,203, 2,095 | 3,000 |
 
 In 16 more runs with a node killed, of version 0.5.0, the longest wait was 22 to 74 ms.
+
+## In a storm on eight cores
+
+`bench/overload/run killed` and `frozen`, with `--desktops 240 --warmup 8 --seconds 14 --log-mib 512 --memory-mib 256`, on a draft of 5cab61cc. Four nodes had their files in memory and no limit on their links, and repair began after 3 s.
+
+| Fault | The longest request before it, ms | After it | The median second's write p99: before; after |
+|---|---|---|---|
+| A node is killed | 25, 22 | 20, 20 | 10.2; 5.1, and 5.1; 4.3 |
+| A node freezes | 26 | 50 | 6.5; 6.5 |
+
+Promise 10 held in all three, so there was nothing to trace. The 50 ms came 12 s after the freeze. The 143 and 163 ms of earlier versions remain unexplained.
+Those nodes' links were narrow or their machines busy, and [four kinds of bursts](drills-on-twelve-seeds.md#what-else-filled-the-links) that cause such waits in the simulator have since been cut.

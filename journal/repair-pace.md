@@ -58,3 +58,15 @@ The first of each pair of 20 had its processes in sessions of their own. The hig
 
 **The target of 3,000 MiB/s at twice the p99 is missed.** Eight cores cannot show it: pings there are late because the cores are full. All three changes were not run with 20 drives, nor on 32 quiet cores.
 Not tried: choosing takers by what they have yet to copy, and sparing the source its copy of each block in `Reads::scan`.
+
+## Beside a storm on eight cores
+
+`bench/repair.py`, with files in memory, while the machine's other cores were overloaded. The figure is the median second's write p99, in ms.
+
+| | Desktops | Before the repair | During | After |
+|---|---|---|---|---|
+| d517da58 | 180 | 8.8 | 8.8 | 10.5 |
+| 0fe5d694 | 120 | 18.1; 7.3 | 12.3; 13.4 | 11.7; 9.7 |
+
+No run doubled, but runs with no repair differ as much, so this shows nothing either way. The pace was left alone, and the known issue stays.
+The next thing to try on a quiet machine: the pace settles where one ping in ten is late, which a p99 must feel. Beside guests it could aim at one in a hundred, for a slower rebuild.
