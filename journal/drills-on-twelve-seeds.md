@@ -98,9 +98,10 @@ Any change draws each seed afresh, so the rows show only the spread.
 | A trickle's slice waits for the last to leave (3d2ec902). Slices had grown to 500 KB, and now to 62 | 3 of 8 | 36 to 149 |
 | No trickle begins while it would queue for memory (1bdf65f8). Such a wait ends all the host's trickles, and one with about ten disks had sent 3 MB to each of three nodes | 1 of 12 | 45 to 87, and 125 |
 | The same, among later changes | 1 of 12 | 47 to 85, and 148 |
-| And at 0fe5d694 | 0 of 12 | 41 to 91; 41 on seed 1 |
+| And at 0fe5d694 | 0 of 12 | 41 to 91 |
+| And at a94e1319 | 1 of 12 | 38 to 85, and 137 |
 
-**So about one run in eighteen still misses.** The 125 ms came as the lost disks were taken over: two managers each sent one node the same 265 KB of changes for its copy of etcd, beside the surveys. The 148 was not traced.
+**So about one run in sixteen still misses.** The 125 ms came as the lost disks were taken over: two managers each sent one node the same 265 KB of changes for its copy of etcd, beside the surveys. The 148 and the 137, both on seed 5, were not traced.
 Destages that are due by age, and those whose time to yield is over, still do not trickle.
 
 A wrong guess: that fetching more gently still would help. With a third of the margin and four times the pause, seeds 1 and 7 had 100 and 128 ms against 87 and 94.
@@ -118,3 +119,4 @@ Nothing was done for these.
 
 `overload-packed` had 92.9% on seed 1. Of the 2,973 segments of its last minute, 1,599 had under 16 blocks.
 Keeping 30% of a log in place of 22% gave 95.3 and 95.5% on two seeds, and 36% gave 90 and 92. That was left alone, since real storms' records would then fill most of a log.
+At a94e1319, after the changes to destages and settling, all twelve seeds pass, but narrowly: 93.2 to 94.3%.
