@@ -573,11 +573,6 @@ def test_a_tenant_is_not_told_of_the_providers_bucket(api: Api) -> None:
     assert refusal.code == "unavailable" and "never-started" not in refusal.message
 
 
-def test_every_route_has_been_seen_to_succeed(pond: Cluster) -> None:
-    """It comes last, and needs the whole file to have run."""
-    assert set(OPERATIONS) - SUCCEEDED == set()
-
-
 def test_a_dead_host_fails_only_its_own_item_of_a_bulk_attach(strict: Cluster) -> None:
     api = Api.operator(strict)
     strict.create("e", "1M")
@@ -586,3 +581,8 @@ def test_a_dead_host_fails_only_its_own_item_of_a_bulk_attach(strict: Cluster) -
     answer = api.post("bulk/attach", names=["d", "e"], hosts=["host0", "host1"])
     assert answer["failed"] == 1
     assert "uri" in answer["items"][0] and answer["items"][1]["error"]["code"] == "unavailable"
+
+
+def test_every_route_has_been_seen_to_succeed(pond: Cluster) -> None:
+    """It comes last, and needs the whole file to have run."""
+    assert set(OPERATIONS) - SUCCEEDED == set()

@@ -15,7 +15,7 @@ class Follower {
  public:
   void note_read(Library& library, const std::shared_ptr<Image>& image, map::BlockRange range);
   // Memory lacks that read, which begins in the set's range at `place`. Whether it is near where
-  // the guest has just been: one stray read says nothing of where the boot has got to.
+  // the guest has just been: one odd read says nothing of where the boot has got to.
   bool note_miss(Library& library, const std::shared_ptr<Image>& image, map::BlockRange range,
                  uint32_t place);
 
