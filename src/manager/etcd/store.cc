@@ -35,7 +35,7 @@ constexpr Duration kLeisurelySpacing = 40ms;
 constexpr size_t kEnoughCompany = 16;
 constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
 // Commits that nobody awaits go with the next that somebody does, or else meta::kLeisure after the
-// last, or once they nearly fill a batch.
+// last, or once they nearly fill a batch. Those that do not fit in have waited, and go next.
 constexpr size_t kEnoughAtLeisure = kLargestBatch * 3 / 4;
 // While urgent requests fill batches, as when a rack's disks are taken over, the others leave most
 // of etcd's time to them.
@@ -192,7 +192,7 @@ class Lane {
   }
 
   bool all_can_wait() const {
-    return std::same_as<Batch, CommitBatch> && queue_.size() < kEnoughAtLeisure &&
+    return std::same_as<Batch, CommitBatch> && !left_behind_ && queue_.size() < kEnoughAtLeisure &&
            std::ranges::all_of(queue_, [](const auto& call) { return call->request.can_wait(); });
   }
 
@@ -231,6 +231,7 @@ class Lane {
         ++passed_over;
       }
     }
+    left_behind_ = !queue_.empty();
     return calls;
   }
 
@@ -293,6 +294,7 @@ class Lane {
   size_t batch_size_ = kLargestBatch;
   Time answered_ = Time::min();
   std::list<std::shared_ptr<Call>> queue_;
+  bool left_behind_ = false;  // the last batch did not take the whole queue
   Condition arrived_;
   TaskGroup senders_;
 };

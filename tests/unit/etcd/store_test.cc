@@ -423,6 +423,24 @@ Task<> commit_as_a_storm_does(Env& env) {
 }
 TEST(Store, LetsCommitsThatCanWaitShareFewTransactions) { os::run(commit_as_a_storm_does); }
 
+// As the hosts that report the boots of one image are. A transaction can carry only one of them.
+Task<> commit_as_rivals_at_leisure(Env& env) {
+  // With a wait for each, the last would be turned away after 6 s.
+  constexpr int kRivals = 30;
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+  pb::CommitRequest request = change("image", 0, "");
+  request.set_can_wait(true);
+  std::vector<Task<pb::CommitReply>> rivals;
+  rivals.reserve(kRivals);
+  for (int i = 0; i < kRivals; ++i) rivals.push_back(store->commit(request));
+  const std::vector<pb::CommitReply> replies = co_await gather(env, std::move(rivals));
+  EXPECT_EQ(std::ranges::count_if(replies, &pb::CommitReply::applied), 1);
+}
+TEST(Store, HoldsACommitBackForCompanyOnlyOnce) { os::run(commit_as_rivals_at_leisure); }
+
 Task<> keep_rushing(Env& env, meta::Store& store) {
   for (int answered = 0;;) co_await commit_many(env, store, 64, 0, /*urgent=*/true, answered);
 }
