@@ -24,7 +24,6 @@ class LastCopies : public testing::TestWithParam<Weakness>, public Rig {
   static constexpr int kGuestDepth = 16;
   static constexpr int kStepsPerRead = 2;
   static constexpr Duration kPause = 40ms;  // between a guest's reads, on average
-  static constexpr uint32_t kSegmentBlocks = 64;
 
   struct Host {
     Host(Rig& rig, const std::string& name)
