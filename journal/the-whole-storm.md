@@ -9,3 +9,5 @@ Written before the runs. One machine holds the site's 12,000 disks only at one r
 3. Whether the changes that were chosen on one machine gain between machines, and whether any of them feeds itself there.
 
 The scripts are first tried on nine small machines.
+
+A fourth, written before its run on nine small machines: do [tripwires](../docs/dev/formats/tripwires.md) shorten a recorded boot's wait between separate kernels, where the round trip stays?
