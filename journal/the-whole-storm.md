@@ -10,4 +10,4 @@ Written before the runs. One machine holds the site's 12,000 disks only at one r
 
 The scripts are first tried on nine small machines.
 
-A fourth, written before its run on nine small machines: do [tripwires](../docs/dev/formats/tripwires.md) shorten a recorded boot's wait between separate kernels, where the round trip stays?
+A fourth, written before its run on nine small machines: do [tripwires](tripwires.md) shorten a recorded boot's wait between separate kernels, where the round trip stays?

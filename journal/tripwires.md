@@ -1,7 +1,33 @@
 # Letting the nodes' kernels confirm reads
 
 Confirming was over half of a recorded boot's wait, mostly for the logs' threads to get a core. No sound rule avoids [the round trip](confirming-reads.md), but the far kernel can make it.
-82c71333 has [tripwires](../docs/dev/formats/tripwires.md), and that page has the argument for promise 2.
+82c71333 and fdb828d1 have *tripwires*: a bare TCP connection to each log, which a fence cuts. Their docs/dev/formats/tripwires.md has the argument for promise 2.
+
+**They are reverted, since guests gained nothing between separate machines.** That was one of three conditions, set beforehand.
+
+## Between machines
+
+Four storage machines of three cores, and two of six for hosts. Their network is a tunnel that runs on those cores, with a round trip of 2 to 4 ms, so a kernel's acknowledgement waits for a program too.
+"Off" is the same build with no log near enough. No byte was wrong.
+
+| 90 recorded boots, in the order run; each machine | Off | On | Off | On |
+|---|---|---|---|---|
+| Reads that a tripwire confirmed, % | | 95; 0 | | 90; 18 |
+| A desktop's wait, s | 10.0; 12.3 | 7.9; 16.0 | 7.7; 15.7 | 9.0; 14.8 |
+| That, in thousands of bare round trips | 4.7; 4.5 | 4.4; 3.9 | 4.2; 5.2 | 4.4; 4.2 |
+| Write p99, ms | 8.7; 11 | 7.6; 16 | 6.9; 13 | 11; 18 |
+| All logs' CPU in the first 10 s, s | 5.1 | 3.0 | 5.0 | 3.0 |
+
+The network changed more between runs than the wait did. So half of each machine's hosts then ran each build, in one synthetic storm. These are the four cases in which most reads went by tripwire:
+
+| Mean, ms: on; off | | | | |
+|---|---|---|---|---|
+| Reads | 1.97; 1.93 | 2.23; 2.44 | 2.97; 3.35 | 4.41; 4.55 |
+| Writes | **3.56; 2.35** | **3.43; 3.02** | 3.81; 4.03 | 5.42; 5.57 |
+
+Where none did, the two halves differed by up to 17%, so none of the reads' gains counts. The slower writes were not traced. On one machine, 480 synthetic desktops had a write p99 of 7.7 to 8.0 ms with tripwires and that day's other changes, and 5.7, 6.8 and 15 without any.
+
+Logs did save two fifths of their CPU. A real network of 0.1 ms was not to be had, and there the gains below may hold. Try that before building them again.
 
 ## Choices
 
@@ -46,8 +72,8 @@ was overloaded: a quiet one gives about 5 s. So they do not show whether the tri
 
 ## Tests
 
-`tripwires.toml` has ten breaks, and each failed its test. The simulator's seeds lose resets, let anchors outlive their process, and put hosts behind proxies. They do not stop a host's clock: `TripwiredAtRandom` does.
+At 82c71333, `tripwires.toml` has ten breaks, and each failed its test. The simulator's seeds lose resets, let anchors outlive their process, and put hosts behind proxies. They do not stop a host's clock: `TripwiredAtRandom` does.
 On real processes, a host was stopped with its clock while resets were dropped, its disk was written elsewhere, and it was woken beside stopped nodes. It gave no old bytes, also after the nodes had restarted, and with their anchors held by another process, on the same ports and on new ones.
 The kernel's cut after 4 s of silence has no test.
 
-The fixture `Confirming` and `Assumptions.ConfirmingAReadCostsNoMoreOnAHostWithManyDisks` count notices, and so now run where no tripwire can be laid. Their limits are unchanged.
+The fixture `Confirming` and `Assumptions.ConfirmingAReadCostsNoMoreOnAHostWithManyDisks` count notices, and so ran where no tripwire could be laid.

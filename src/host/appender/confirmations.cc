@@ -1,7 +1,6 @@
 #include "host/appender/confirmations.h"
 
 #include "host/appender/links.h"
-#include "host/appender/tripwire_keeper.h"
 #include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
@@ -16,10 +15,6 @@ constexpr int kRoundsInFlight = 6;  // at most, since they take the link from wr
 // Rounds also overlap if even a log's quickest answer takes twice this. That time is distance,
 // which more rounds do not lengthen, as they would a queue.
 constexpr Duration kBetweenRounds = 250us;
-// Further away, waking the log adds next to nothing, and a notice takes less of the link.
-constexpr Duration kFarthestTripwire = 1ms;
-// A tripwire renews no lease, so it serves only while the renewals are answered.
-constexpr Duration kLeaseLeftForTripwire = 400ms;
 
 }  // namespace
 
@@ -62,10 +57,7 @@ Task<> Confirmations::run() {
 }
 
 void Confirmations::begin_round(Time now, bool of_all) {
-  Round round{.number = links_.number_renewal(),
-              .began = now,
-              .is_of_all = of_all,
-              .reads = std::exchange(reads_waiting_, 0)};
+  Round round{.number = links_.number_renewal(), .began = now, .is_of_all = of_all};
   std::ranges::sort(waiting_);
   waiting_.erase(std::ranges::unique(waiting_).begin(), waiting_.end());
   for (const DiskId disk : waiting_) {
@@ -82,38 +74,15 @@ void Confirmations::begin_round(Time now, bool of_all) {
                      .asked_at_ns = now.time_since_epoch().count(),
                      .node = node,
                      .polls = network_.env().polls_until() > now};
-    if (of_all || !ask_by_tripwire(node, log, now)) {
-      round.has_notices = true;
-      if (links_.directory().view().level() >= cluster::kConfirmationsLevel) {
-        log.connection->notify_bytes(log::kConfirm.id, log.next.encode(), {});
-      } else {
-        tasks_.spawn(call(links_.to(node), log.next));
-      }
+    if (links_.directory().view().level() >= cluster::kConfirmationsLevel) {
+      log.connection->notify_bytes(log::kConfirm.id, log.next.encode(), {});
+    } else {
+      tasks_.spawn(call(links_.to(node), log.next));
     }
     log.next.disks.erase(log.next.disks.begin(), log.next.disks.end());
   }
   at_once_ = std::clamp<int64_t>(distance / kBetweenRounds, 1, kRoundsInFlight);
-  const auto asked = round.asked;
   if (!round.unconfirmed.empty()) rounds_.push_back(std::move(round));
-  for (const NodeId node : asked) {
-    if (TripwireKeeper* tripwire = logs_[node].tripwire.get()) tripwire->collect();
-  }
-}
-
-bool Confirmations::ask_by_tripwire(NodeId node, Log& log, Time now) {
-  if (links_.directory().view().level() < cluster::kRecordedFactsLevel ||
-      log.quickest.value_or(kFarthestTripwire) >= kFarthestTripwire ||
-      links_.find(node)->leased_until() < now + kLeaseLeftForTripwire) {
-    return false;
-  }
-  if (!log.tripwire) {
-    log.tripwire = std::make_unique<TripwireKeeper>(
-        links_, network_, node, [this](const log::Confirmation& answer) {
-          if (const NodeLink* link = links_.find(answer.head.node))
-            on_answer(answer, link->leased_until());
-        });
-  }
-  return log.tripwire->ask(log.next);
 }
 
 Task<> Confirmations::call(std::shared_ptr<NodeLink> link, log::Confirmation asked) {
@@ -159,25 +128,20 @@ void Confirmations::end_late_rounds(Time now) {
     if (answered_ >= late.number && log.answered < late.number) log.standing.failed(now);
   }
   for (const Round& round : rounds_) {
-    for (const NodeId node : round.asked) {
-      if (TripwireKeeper* tripwire = logs_[node].tripwire.get()) tripwire->note_late();
-    }
     if (round.is_of_all) continue;
-    reads_waiting_ += round.reads;
     waiting_.insert(waiting_.end(), round.unconfirmed.begin(), round.unconfirmed.end());
   }
   rounds_.clear();
 }
 
-void Confirmations::on_answer(const log::Confirmation& answer, Time limit) {
+void Confirmations::on_answer(const log::Confirmation& answer) {
   const auto& [head, disks] = answer;
   NodeLink* link = links_.find(head.node);
   if (head.requester != id_ || link == nullptr) return;
   if (std::string_view(head.boot.data(), head.boot.size()) != link->boot())
     return link->renew_now();
   note_time(logs_[head.node], head);
-  Lease lease = Lease::asked(Time(Duration(head.asked_at_ns)), head.renewal);
-  lease.until = std::min(lease.until, limit);
+  const Lease lease = Lease::asked(Time(Duration(head.asked_at_ns)), head.renewal);
   for (const log::Confirmation::Disk& disk : disks) {
     LeaseHolder* holder = link->holder_of(disk.id, disk.term);
     if (holder == nullptr) continue;
@@ -193,9 +157,6 @@ void Confirmations::on_answer(const log::Confirmation& answer, Time limit) {
       return found == links_.holders().end() || found->second->is_granted(round.number);
     });
     round.unconfirmed.erase(confirmed.begin(), confirmed.end());
-    if (!round.unconfirmed.empty()) continue;
-    probe_counts()[round.has_notices ? "appender.reads_by_notice" : "appender.reads_by_tripwire"] +=
-        round.reads;
   }
   if (std::erase_if(rounds_, [](const Round& round) { return round.unconfirmed.empty(); }) > 0) {
     changed_.notify_all();

@@ -1,10 +1,9 @@
 // Gets the renewals that the reads of one of a host's loops wait for. Owned by that loop's thread.
 //
-// All the reads that wait share a *round*: one question to each of `copies` logs, by its tripwire
-// if that is ready, and else by a notice. Those that come meanwhile share the next, which waits for
-// the answers unless the logs are far away. If a round is late, the next is a notice to every log.
-// Only speed depends on any of this: a read counts the grants itself, and the regular renewals
-// bring them too.
+// All the reads that wait share a *round*: one notice to each of `copies` logs. Those that come
+// meanwhile share the next, which waits for the answers unless the logs are far away. If a round is
+// late, the next goes to every log. Only speed depends on any of this: a read counts the grants
+// itself, and the regular renewals bring them too.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,7 +20,6 @@
 namespace millpond::appender {
 
 class Links;
-class TripwireKeeper;
 
 class Confirmations {
  public:
@@ -30,7 +28,6 @@ class Confirmations {
 
   // The disk is named in the next round.
   void ask(DiskId disk) {
-    ++reads_waiting_;
     if (waiting_.empty() && (rounds_.empty() || at_once_ > 1)) changed_.notify_all();
     if (waiting_.empty() || waiting_.back() != disk) waiting_.push_back(disk);
   }
@@ -42,27 +39,22 @@ class Confirmations {
     uint64_t answered = 0;                  // the last renewal
     std::optional<Duration> quickest;       // of its answers
     Standing standing{50ms, 10s};
-    std::unique_ptr<TripwireKeeper> tripwire;
   };
   struct Round {
     uint64_t number = 0;  // among the renewals
     Time began;
     bool is_of_all = false;
-    bool has_notices = false;
-    uint64_t reads = 0;
     absl::InlinedVector<NodeId, 4> asked{};
     absl::InlinedVector<DiskId, 8> unconfirmed{};
   };
 
   Task<> run();
   void begin_round(Time now, bool of_all);
-  bool ask_by_tripwire(NodeId node, Log& log, Time now);
   Task<> call(std::shared_ptr<NodeLink> link, log::Confirmation asked);
   // Whether enough logs were asked for the round to confirm the disk.
   bool add_to_round(DiskId disk, Time now, bool of_all);
   void end_late_rounds(Time now);
-  // No lease that it gives lasts past `limit`.
-  void on_answer(const log::Confirmation& answer, Time limit = kNever);
+  void on_answer(const log::Confirmation& answer);
   void note_time(Log& log, const log::Confirmation::Head& head);
 
   Links& links_;
@@ -70,7 +62,6 @@ class Confirmations {
   const uint64_t id_ = network_.env().random();
   absl::btree_map<NodeId, Log> logs_;
   std::vector<DiskId> waiting_;
-  uint64_t reads_waiting_ = 0;
   std::vector<Round> rounds_;  // in flight, oldest first
   int64_t at_once_ = 1;        // how many there may be
   uint64_t answered_ = 0;      // the last round that any log has answered

@@ -240,7 +240,6 @@ Task<> NodeLink::renew() {
   accepting_ = reply.accepting();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
-  leased_until_ = lease.until;
   const admission::Grant credits{
       .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : credits);

@@ -96,8 +96,6 @@ class NodeLink {
   rpc::Connection* renewing_on() const {
     return renewing_on_ && renewing_on_->is_open() ? renewing_on_.get() : nullptr;
   }
-  // The end of the leases of its last renewal.
-  Time leased_until() const { return leased_until_; }
   // Null unless the disk is held in that very term.
   LeaseHolder* holder_of(DiskId disk, uint32_t term) const;
 
@@ -126,7 +124,6 @@ class NodeLink {
   uint32_t log_id_ = 0;
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
-  Time leased_until_ = Time::min();
   bool accepting_ = false;
   bool has_tenants_ = false;
   bool tried_ = false;

@@ -27,7 +27,6 @@ bool Fences::grant(DiskId disk, uint32_t term, Time now, bool confirms_reads) {
 }
 
 Time Fences::fence(DiskId disk, uint32_t successor) {
-  if (watcher_) watcher_(disk, successor);
   uint32_t& lowest = lowest_term_[disk];
   lowest = std::max(lowest, successor);
   const auto found = leases_.find(disk);

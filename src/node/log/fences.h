@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <vector>
 
 #include "runtime/base/ids.h"
@@ -23,8 +22,6 @@ class Fences {
   bool grant(DiskId disk, uint32_t term, Time now, bool confirms_reads);
   // Fences every term below `successor`, and returns when the last of their leases runs out.
   Time fence(DiskId disk, uint32_t successor);
-  // `watcher` is told of each fence as it is made.
-  void watch(std::function<void(DiskId, uint32_t)> watcher) { watcher_ = std::move(watcher); }
   // Those with a lease that has not been forgotten.
   std::vector<DiskId> leased() const;
   void forget_expired(Time now);
@@ -39,7 +36,6 @@ class Fences {
   };
 
   Time unknown_until_;
-  std::function<void(DiskId, uint32_t)> watcher_;
   absl::flat_hash_map<DiskId, uint32_t> lowest_term_;
   absl::flat_hash_map<DiskId, Leases> leases_;
 };

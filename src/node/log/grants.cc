@@ -1,7 +1,5 @@
 #include "node/log/grants.h"
 
-#include "protocol/log/tripwire.h"
-
 namespace millpond::logstore {
 
 void require_grants(rpc::Router& router) {
@@ -10,9 +8,6 @@ void require_grants(rpc::Router& router) {
       require_grant(from, ownership.disk(), ownership.term());
     for (const pb::Mark& mark : request.marks())
       require_grant(from, mark.disk(), log::term_of(mark.epoch()));
-  });
-  router.check_hosts(log::kTie, [](const rpc::Connection& from, const pb::TieRequest& request) {
-    for (const pb::Ownership& each : request.disks()) require_grant(from, each.disk(), each.term());
   });
   router.check_hosts(log::kSurvey,
                      [](const rpc::Connection& from, const pb::SurveyRequest& request) {

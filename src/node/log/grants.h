@@ -12,7 +12,7 @@ inline void require_grant(const rpc::Connection& from, DiskId disk, uint32_t ter
     throw rpc::forbid(from.peer(), "use a disk's log without a grant");
 }
 
-// For renewals, ties, surveys and fetches.
+// For renewals, surveys and fetches.
 void require_grants(rpc::Router& router);
 
 }  // namespace millpond::logstore

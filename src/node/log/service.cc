@@ -1,6 +1,5 @@
 #include "node/log/service.h"
 
-#include "node/log/anchors.h"
 #include "node/log/auditor.h"
 #include "node/log/compactor.h"
 #include "node/log/continuity.h"
@@ -473,9 +472,6 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, uncopied));
-  Anchors anchors(env_, *listener, fences_, options_.node, options_.boot);
-  router_.on(log::kAnchor, std::bind_front(&Anchors::anchor, &anchors));
-  router_.on(log::kTie, std::bind_front(&Anchors::tie, &anchors));
   const rpc::Server server(network_, std::move(listener), router_);
   while (true) {
     co_await env_.sleep(1min);
@@ -488,7 +484,6 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
       co_await Device::open(env, options.path, options.size_if_new, options.node), options);
-  co_await outlast_former_anchors(env, options.node);
   co_await storage->device.pair_with(options.pool_salt);
   storage->lender.keep_through(storage->device.kept_through());
   Recovered start =

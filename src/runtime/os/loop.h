@@ -4,7 +4,6 @@
 #include <array>
 
 #include "runtime/io/task_group.h"
-#include "runtime/io/tripwire.h"
 #include "runtime/os/driver.h"
 #include "runtime/os/os.h"
 #include "runtime/os/processes.h"
@@ -13,7 +12,7 @@
 
 namespace millpond::os {
 
-class Loop final : public Env, public TripwireEnv {
+class Loop final : public Env {
  public:
   explicit Loop(Backend backend);
   ~Loop() override;
@@ -51,9 +50,6 @@ class Loop final : public Env, public TripwireEnv {
   Task<> offload_urgently(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
   const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
-  Task<std::unique_ptr<Tripwire>> lay_tripwire(std::string address) override;
-  std::unique_ptr<Anchorage> anchorage(Listener& listener, uint64_t owner) override;
-  Task<bool> has_anchors(uint64_t owner) override;
 
  private:
   Task<> collect_from(Workers& workers);

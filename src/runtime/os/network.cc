@@ -16,13 +16,15 @@ namespace {
 
 std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
   using enum Socket::Route;
-  if (!Endpoint::near_end(fd.get()).is_tcp()) {
+  const Endpoint near = Endpoint::near_end(fd.get());
+  if (!near.is_tcp()) {
     // It does not grow as TCP's does, and the default takes five turns for a reply of 1 MiB. The
     // kernel grants no more than net.core.wmem_max.
     set_option(fd.get(), SOL_SOCKET, SO_SNDBUF, kMiB);
     return Socket::stream(loop, std::move(fd), kUnix);
   }
-  const bool is_local = is_within_machine(fd.get());
+  const Endpoint far = Endpoint::far_end(fd.get());
+  const bool is_local = far.is_loopback() || far.host() == near.host();
   set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // Only now is a peer at one of the machine's own addresses known for that.
   if (is_local) leave_unpaced(fd);
@@ -79,16 +81,10 @@ class SocketListener final : public Listener {
 
   std::string address() const override { return address_; }
 
-  std::function<void(Descriptor&)> diversion;
-
  private:
   Task<std::unique_ptr<Stream>> accept_next() {
     while (true) {
       Descriptor fd(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (fd && diversion) {
-        diversion(fd);
-        if (!fd) continue;
-      }
       if (fd) co_return make_stream(loop_, std::move(fd));
       if (errno == ECONNABORTED || errno == EINTR) continue;
       if (errno != EAGAIN) throw failure(errno, "accept on", address_);
@@ -106,17 +102,12 @@ class SocketListener final : public Listener {
 }  // namespace
 
 Task<std::unique_ptr<Stream>> connect(Loop& loop, std::string address) {
-  co_return make_stream(loop, co_await connect_socket(loop, std::move(address)));
-}
-
-Task<Descriptor> connect_socket(Loop& loop, std::string address, int segment) {
   // A name's address that never answers must leave time for the next.
   constexpr Duration kPatienceWithOneOfMany = 700ms;
   const std::vector<Endpoint> endpoints = co_await look_up(loop, address);
   int error = 0;
   for (const Endpoint& endpoint : endpoints) {
     Descriptor fd = endpoint.make_socket();
-    if (fd && segment != 0) set_option(fd.get(), IPPROTO_TCP, TCP_MAXSEG, segment);
     if (!fd) {
       error = errno;
     } else if (&endpoint == &endpoints.back()) {
@@ -126,22 +117,13 @@ Task<Descriptor> connect_socket(Loop& loop, std::string address, int segment) {
                    with_timeout(loop, kPatienceWithOneOfMany, establish(loop, fd.get(), endpoint))))
                   .value_or(ETIMEDOUT);
     }
-    if (error == 0) co_return fd;
+    if (error == 0) co_return make_stream(loop, std::move(fd));
   }
   throw failure(error, "connect to", address, Code::kUnavailable);
 }
 
 std::unique_ptr<Listener> listen(Loop& loop, const std::string& address, const std::string& group) {
   return std::make_unique<SocketListener>(loop, address, group);
-}
-
-void divert(Listener& listener, std::function<void(Descriptor&)> take) {
-  dynamic_cast<SocketListener&>(listener).diversion = std::move(take);
-}
-
-bool is_within_machine(int socket) {
-  const Endpoint far = Endpoint::far_end(socket);
-  return far.is_loopback() || far.host() == Endpoint::near_end(socket).host();
 }
 
 }  // namespace millpond::os

@@ -75,16 +75,12 @@ void Nemesis::set_weather() {
   wires_.latency = {20us, random_.one_of<Duration>({150us, 1ms}), straggler_rate, 30ms};
   wires_.window = random_.one_of({16, 256, 4096}) * kKiB;
   cluster_.store().latency = {200us, random_.one_of<Duration>({2ms, 20ms}), straggler_rate, 300ms};
-  wires_.tripwires.reset_loss = random_.one_of({0.0, 0.5});
-  wires_.tripwires.outlive_by = random_.one_of<Duration>({0s, 0s, 2s});
   const bool drifting = random_.chance(0.5);
   for (Member* member : cluster_.members()) {
     if (drifting) member->process.set_drift(random_.one_of({-kMaxDrift, 0.0, kMaxDrift}));
     member->process.offload_latency = {20us, 500us, straggler_rate, 100ms};
     member->process.strain_rate = random_.one_of({0.0, 0.5, 1.0});
     member->process.slow_path_rate = random_.one_of({0.0, 0.1, 0.5});
-    if (member->role == Role::kHost && random_.chance(0.1))
-      wires_.tripwires.proxied.insert(&member->process);
     if (member->role != Role::kNode) continue;
     for (Drive* drive : member->files()) {
       drive->read_latency = {50us, 200us, straggler_rate, 50ms};

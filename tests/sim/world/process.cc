@@ -65,18 +65,6 @@ std::unique_ptr<Listener> Loop::listen(const std::string& address, const std::st
   return world_.wires().listen(process_, address);
 }
 
-Task<std::unique_ptr<Tripwire>> Loop::lay_tripwire(std::string address) {
-  return world_.wires().tripwires.lay(process_, std::move(address));
-}
-
-std::unique_ptr<Anchorage> Loop::anchorage(Listener& /*listener*/, uint64_t owner) {
-  return world_.wires().tripwires.anchorage(process_, owner);
-}
-
-Task<bool> Loop::has_anchors(uint64_t owner) {
-  co_return world_.wires().tripwires.has_anchors(process_, owner);
-}
-
 Task<std::unique_ptr<File>> Loop::open(std::string path, uint64_t size_if_new) {
   return process_.drive(path).open(size_if_new);
 }

@@ -7,7 +7,6 @@
 
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
-#include "runtime/io/tripwire.h"
 #include "sim/world/drive.h"
 #include "sim/world/link.h"
 #include "sim/world/random.h"
@@ -18,7 +17,7 @@ class Process;
 class World;
 
 // One thread of a process.
-class Loop final : public Env, public TripwireEnv {
+class Loop final : public Env {
  public:
   explicit Loop(Process& process, std::string name = "main");
   ~Loop() override;
@@ -41,9 +40,6 @@ class Loop final : public Env, public TripwireEnv {
   Task<> offload(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
   const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
-  Task<std::unique_ptr<Tripwire>> lay_tripwire(std::string address) override;
-  std::unique_ptr<Anchorage> anchorage(Listener& listener, uint64_t owner) override;
-  Task<bool> has_anchors(uint64_t owner) override;
 
   Process& process() const { return process_; }
   // The true time at which this loop next has something to do.

@@ -54,8 +54,9 @@ std::unique_ptr<Listener> Wires::listen(Process& process, const std::string& add
   return std::make_unique<OpenListener>(port, bound);
 }
 
-Task<Process*> Wires::reach(Process& from, std::string address) {
-  const Port& port = ports_[address];
+Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
+                                             ProcessName caller) {
+  Port& port = ports_[address];
   for (int attempt = 0; attempt < kConnectAttempts; ++attempt) {
     co_await world_.sleep(delay(from, port.process != nullptr ? *port.process : from));
     const bool local = address.starts_with('/') || port.process == &from;
@@ -66,30 +67,24 @@ Task<Process*> Wires::reach(Process& from, std::string address) {
       continue;
     }
     if (port.listener == nullptr) throw Error(Code::kUnavailable, "{} refused to connect", address);
-    co_return port.process;
+
+    const auto [near, far] = Socket::pair(from, *port.process, local);
+    if (sockets_.size() + 2 > sockets_.capacity()) {
+      std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
+    }
+    sockets_.insert(sockets_.end(), {near, far});
+    far->caller = looks_.contains(caller.pid) ? looks_.at(caller.pid) : Peer{.program = "guest"};
+    if (far->caller.address.empty()) far->caller.process = caller;
+    if (!address.starts_with('/')) far->caller.address = from.name();
+    if (far->caller.address.empty()) {
+      callers_.push_back(near);
+      far->caller.socket = callers_.size();
+    }
+    port.waiting.push_back(far->stream());
+    port.changed.notify_all();
+    co_return near->stream();
   }
   throw Error(Code::kUnavailable, "connecting to {} timed out", address);
-}
-
-Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
-                                             ProcessName caller) {
-  Process& to = *co_await reach(from, address);
-  const auto [near, far] = Socket::pair(from, to, address.starts_with('/') || &to == &from);
-  if (sockets_.size() + 2 > sockets_.capacity()) {
-    std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
-  }
-  sockets_.insert(sockets_.end(), {near, far});
-  far->caller = looks_.contains(caller.pid) ? looks_.at(caller.pid) : Peer{.program = "guest"};
-  if (far->caller.address.empty()) far->caller.process = caller;
-  if (!address.starts_with('/')) far->caller.address = from.name();
-  if (far->caller.address.empty()) {
-    callers_.push_back(near);
-    far->caller.socket = callers_.size();
-  }
-  Port& port = ports_[address];
-  port.waiting.push_back(far->stream());
-  port.changed.notify_all();
-  co_return near->stream();
 }
 
 std::optional<Duration> Wires::age_of(const ProcessName& program) const {
@@ -158,12 +153,10 @@ void Wires::reset_connections(const Process& process, double rate) {
   for (const std::shared_ptr<Socket>& socket : sockets_of(process)) {
     if (world_.random().chance(rate)) socket->reset();
   }
-  tripwires.reset(process, rate);
 }
 
 void Wires::close_all(const Process& process) {
   for (const std::shared_ptr<Socket>& socket : sockets_of(process)) socket->close();
-  tripwires.abandon(process);
   for (auto& [address, port] : ports_) {
     if (port.process == &process) port.close();
   }

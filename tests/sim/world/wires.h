@@ -15,7 +15,6 @@
 
 #include "runtime/io/env.h"
 #include "sim/world/random.h"
-#include "sim/world/tripwires.h"
 
 namespace millpond::sim {
 
@@ -28,7 +27,7 @@ inline const ProcessName kOldProgram{.boot = "simulated", .pid = 1};
 
 class Wires {
  public:
-  explicit Wires(World& world) : tripwires(world), world_(world) {}
+  explicit Wires(World& world) : world_(world) {}
 
   Task<std::unique_ptr<Stream>> connect(Process& from, std::string address,
                                         ProcessName caller = kOldProgram);
@@ -62,7 +61,6 @@ class Wires {
 
   uint64_t bytes_sent() const { return bytes_sent_; }
 
-  Tripwires tripwires;
   std::map<std::string, uint32_t> pid_files;  // on every machine
   std::set<std::string> linked_files;         // likewise
   std::string boot = kOldProgram.boot;        // likewise
@@ -73,7 +71,6 @@ class Wires {
  private:
   friend class Program;
   friend class Socket;
-  friend class Tripwires;
   class OpenListener;
 
   // Kept after its listener has gone, since the machine behind it decides who is refused.
@@ -86,8 +83,6 @@ class Wires {
     void close();
   };
 
-  // Waits as connecting does, and gives the process that listens there.
-  Task<Process*> reach(Process& from, std::string address);
   Duration delay(const Process& from, const Process& to);
   std::vector<std::shared_ptr<Socket>> sockets_of(const Process& process);
 

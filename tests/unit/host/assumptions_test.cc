@@ -82,7 +82,6 @@ TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {
 }
 
 TEST_P(Assumptions, ConfirmingAReadCostsNoMoreOnAHostWithManyDisks) {
-  wires.tripwires.are_carried = false;  // they cost the same for any number
   const auto bytes_for_reads = [&] {
     uint64_t bytes = 0;
     first->process.on_received = [&](const Bytes& received) { bytes += received.size(); };

@@ -1,4 +1,4 @@
-// What confirming a read by notices costs, and which answers of the logs count for it.
+// What confirming a read costs, and which answers of the logs count for it.
 #include "protocol/cluster/level.h"
 #include "protocol/log/confirmation.h"
 #include "protocol/meta/keys.h"
@@ -24,7 +24,6 @@ std::optional<Confirmation> as_confirmation(const Bytes& message) {
 class Confirming : public Site {
  protected:
   Confirming() {
-    wires.tripwires.are_carried = false;
     client->write(0, 1);
     EXPECT_EQ(client->read(0), 1);
     world.run_for(1s);

@@ -10,7 +10,6 @@
 #include "protocol/keys/methods.h"
 #include "protocol/keys/names.h"
 #include "protocol/log/confirmation.h"
-#include "protocol/log/tripwire.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/marks.h"
 #include "protocol/meta/stopped_vms.h"
@@ -674,10 +673,6 @@ TEST_P(Credentials, ALogAsksForAGrant) {
   fetch.set_disk(record().id());
   fetch.add_records()->set_epoch(record().epochs(0).id());
   EXPECT_TRUE(says(ask(node().log_address(), log::kFetch, fetch), "without a grant"));
-
-  pb::TieRequest tie;
-  tie.add_disks()->set_disk(record().id());
-  EXPECT_TRUE(says(ask(node().log_address(), log::kTie, tie), "without a grant"));
 
   const auto confirming = world.run(copy, network.connect(node().log_address()));
   const log::Confirmation asked{.disks = {{.id = record().id(), .term = record().term()}}};
