@@ -310,7 +310,9 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
     }
     node.set_overdue(overdue_.contains(record.id()) && !cluster::is_readable(node));
-    if (has_been_refusing() && admission::is_awaited(node)) {
+    // The rebuild may be long in noticing that a node is back.
+    const bool is_lost = lost_.contains(record.id()) && !cluster::is_readable(node);
+    if (is_lost || (has_been_refusing() && admission::is_awaited(node))) {
       node.set_pool_used_bytes(std::max<uint64_t>(node.pool_capacity_bytes(), 1));
     }
   }

@@ -51,6 +51,8 @@ class Overview {
   // Views show so much more of each pool as used: the room that a rebuild is going to take.
   void promise(std::map<NodeId, uint64_t> bytes) { promised_ = std::move(bytes); }
   void note_overdue(std::set<NodeId> nodes) { overdue_ = std::move(nodes); }
+  // Views show their pools as full while they are absent, so that no writer waits for that room.
+  void note_lost(std::set<NodeId> nodes) { lost_ = std::move(nodes); }
   // Views have this in `passed_over`.
   void pass_over(std::string groups) { passed_over_ = std::move(groups); }
 
@@ -92,6 +94,7 @@ class Overview {
   Diagnoses diagnoses_;
   std::map<NodeId, uint64_t> promised_;
   std::set<NodeId> overdue_;
+  std::set<NodeId> lost_;
   std::string passed_over_;
   Time full_since_ = kNever;  // a node that leaves a full pool takes no room with it
   uint32_t hosts_up_ = 0;

@@ -253,10 +253,15 @@ Promised room_to_rebuild(Picture picture) {
       promised[group.record.joining(i)] += group.bytes - group.copied[i];
     }
   }
-  for (const auto& [id, node] : picture.nodes) {
-    if (is_lost(node) && !node.readable) promised[id] = std::max<uint64_t>(node.capacity, 1);
-  }
   return promised;
+}
+
+std::set<NodeId> lost_in(const Picture& picture) {
+  std::set<NodeId> lost;
+  for (const auto& [id, node] : picture.nodes) {
+    if (is_lost(node)) lost.insert(id);
+  }
+  return lost;
 }
 
 cleaner::Surplus surplus_in(Picture picture) {

@@ -23,9 +23,11 @@ Change give_up_move(pb::Group record, Revision revision, std::string reason);
 
 Plan make_plan(Picture picture, bool rebalance);
 
-// What each node has yet to take of the copies that are lost, as far as they fit. A node that is
-// lost itself is promised its whole pool, so that no writer waits for that room any longer.
+// What each node has yet to take of the copies that are lost, as far as they fit.
 Promised room_to_rebuild(Picture picture);
+
+// The nodes whose copies are to be rebuilt elsewhere.
+std::set<NodeId> lost_in(const Picture& picture);
 
 // What the cleaner should move to other groups: all of those that must move and fit on no node, if
 // the pool has room for that. Otherwise, while no copy is missing, what makes groups too large.

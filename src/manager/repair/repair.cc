@@ -59,6 +59,7 @@ class Maintainer {
       picture.wants_third_copies =
           view().copies() + 1 == pool::kImageCopies && options_.has_images();
       options_.note_overdue(overdue);
+      options_.note_lost(lost_in(picture));
       options_.promise(room_to_rebuild(picture));
       options_.pass_over(groups_to_pass_over(picture));
       options_.split(surplus_in(picture));

@@ -26,6 +26,8 @@ struct Options {
   std::function<void(Promised)> promise = [](const Promised&) {};
   // Told which nodes have been down for longer than `delay`, and their time away.
   std::function<void(std::set<NodeId>)> note_overdue = [](const std::set<NodeId>&) {};
+  // Told which nodes' copies are to be rebuilt elsewhere.
+  std::function<void(std::set<NodeId>)> note_lost = [](const std::set<NodeId>&) {};
   // Told what views should have in `passed_over`.
   std::function<void(std::string)> pass_over = [](const std::string&) {};
   // Told what the cleaner should move to other groups.

@@ -261,6 +261,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        .spares = std::bind_front(&Outreach::spares, &outreach_),
        .promise = std::bind_front(&Overview::promise, &overview_),
        .note_overdue = std::bind_front(&Overview::note_overdue, &overview_),
+       .note_lost = std::bind_front(&Overview::note_lost, &overview_),
        .pass_over = std::bind_front(&Overview::pass_over, &overview_),
        .split = std::bind_front(&cleaner::Cleaner::set_surplus, &cleaner_),
        .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));
