@@ -177,9 +177,14 @@ bool Destager::tail_is_full(log::Kind next) const {
          tail_.size() >= kMostRecordsWithoutMetadata + kBatchRecords;
 }
 
+// Since the first failure of the present kind. One of another kind tells nothing of this one.
+Duration Destager::failing_for() const {
+  return context_.env.now() - failing_since_.at(failure_->code());
+}
+
 void Destager::check_map() const {
   constexpr Duration kLostAfter = 30s;
-  if (missed_page_ && failure_ && context_.env.now() - failing_since_ > kLostAfter &&
+  if (missed_page_ && failure_ && failing_for() > kLostAfter &&
       means_lost(*failure_, Missing::kLost) && !pool::may_come_back(*failure_)) {
     throw Error(Code::kDamaged,
                 "disk {} has lost a page of its map: roll it back, reset it or remove it",
@@ -261,8 +266,8 @@ Task<> Destager::run() {
     // If the last try ran out of room, a second batch could take what the first needs again.
     const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));
     failure_ = done ? std::nullopt : std::optional(done.error());
-    failing_since_ = done ? kNever : std::min(failing_since_, env.now());
-    met_stale_ = !done && (met_stale_ || done.error().code() == Code::kStale);
+    if (done) failing_since_.clear();
+    if (!done) failing_since_.try_emplace(done.error().code(), env.now());
     if (missed_page_ && (done || !means_lost(done.error(), Missing::kLost))) {
       missed_page_ = false;
       on_progress_();
@@ -304,10 +309,9 @@ std::optional<Error> Destager::obstacle() const {
       flights_.front().mapping_since < context_.env.now() - 2 * kLastingFailure) {
     return Error(Code::kUnavailable, "a page of its map has no good copy on a node that answers");
   }
-  if (!failure_ || context_.env.now() - failing_since_ < kLastingFailure) return {};
+  if (!failure_ || failing_for() < kLastingFailure) return {};
   // Newer views have not cured it, and missing blocks of data would have been given up by now.
-  if (failure_->code() == Code::kStale &&
-      context_.env.now() - failing_since_ > 2 * kLastingFailure) {
+  if (failure_->code() == Code::kStale && failing_for() > 2 * kLastingFailure) {
     return Error(Code::kDamaged, "data is missing: {}", failure_->what());
   }
   const Code code = failure_->code();
@@ -444,7 +448,7 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   const map::Chain image = tail_.destaged() < patched_through_
                                ? view->below
                                : view->below.from(ownership_.record().origin_layer());
-  const bool again = met_stale_;
+  const bool again = failing_since_.contains(Code::kStale);
   const auto& given_up = ownership_.record().given_up_nodes();
   std::vector<Remains> bases = co_await read_bases({context_.env,
                                                     context_.pool,

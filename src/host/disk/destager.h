@@ -16,6 +16,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "host/disk/batch.h"
 #include "host/disk/stack.h"
@@ -96,6 +97,7 @@ class Destager {
   bool is_pressing() const;
   bool is_pressing_unasked() const;
   bool is_awaited() const;
+  Duration failing_for() const;
   Time due_at() const;
   bool has_batch_to_follow() const;
   Seq batch_end(Seq after, uint64_t most_bytes) const;
@@ -140,11 +142,10 @@ class Destager {
   Time next_look_at_cuts_;
   // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.
   uint64_t most_share_ = context_.budget.batch;
-  bool met_stale_ = false;       // since the last success
   bool missed_page_ = false;     // of the map, by the last try or a sample
   std::optional<Piece> sample_;  // a write whose pages of the map are not in memory
   std::optional<Error> failure_;
-  Time failing_since_ = kNever;
+  std::map<Code, Time> failing_since_;  // each kind of failure since the last success
   Time oldest_due_ = kNever;
   Time put_off_until_ = Time::min();
   Time floor_due_;
