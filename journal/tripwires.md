@@ -77,3 +77,26 @@ On real processes, a host was stopped with its clock while resets were dropped, 
 The kernel's cut after 4 s of silence has no test.
 
 The fixture `Confirming` and `Assumptions.ConfirmingAReadCostsNoMoreOnAHostWithManyDisks` count notices, and so ran where no tripwire could be laid.
+
+## An independent test
+
+A model that had not written them stopped a host with its clock, on real processes in namespaces of their own, had its disk written elsewhere, and woke it, mostly with only signed segments let through.
+The old bytes came when nobody had taken the disk (8 of 8), and when the cut was disabled (1 of 1). They did not come in these trials:
+
+| Trials | What happened meanwhile |
+|---|---|
+| 135, with tripwires in use | Takeovers: plain, two in a row, of 24 disks, or reaching only some logs. Logs stopped, killed or restarted, also with their anchors held open. A failover, migration, detach, reset, removal or new epoch. A middlebox that began to acknowledge. One to four loops, io_uring and epoll |
+| 25 | A takeover while the call that ties the disk, or its answer, was delayed |
+| 18, in which every read got a notice | NAT, a plain proxy, one that keeps both addresses, the signature stripped, small segment sizes refused, a node of 0.9.0 |
+
+Whoever brings tripwires back has three things to mend. The first two each take two logs of one epoch.
+
+| Find | Shown | Cure |
+|---|---|---|
+| Old bytes: both logs are stopped and removed by force, and the operator runs `disk accept-loss` | 2 of 2 if the paused host's kernel answers. 0 of 4 if it is silent, but the commands took 4 to 5 s against the cut after 4. With notices 0 of 1 | Not built. The kernel would have to cut an anchor whose thread has stopped, perhaps by `TCP_USER_TIMEOUT` against a closed window |
+| Old bytes: the logs are killed while another program holds their anchors, and start in new network namespaces at new addresses | 1 of 1 with all three logs. None with one, nor once with two that may not have been those in use | None known |
+| A copy of a cluster does not start on the machine where the original is being read, since anchors bear only the node's id. Tests that unpack one fixture at once can meet this | 2 of 2 | Mixing the checksum of the log's path into the mark worked. It was never committed |
+
+**With notices too,** two logs that run, cut off together with a host whose clock stood still, confirmed its read after they had been removed by force and the loss accepted (1 of 1). No fence can reach them, and `accept-loss` takes the operator's word that they are gone.
+
+No leak, busy loop or long wait was seen. The longest read took 14 ms through 160 cuts, lost segments, and stopped and killed logs, against 22 ms with notices. IPv6, the `fq` queue and disks that move between loops were not tried.
