@@ -76,6 +76,25 @@ def test_guests_go_on_while_etcd_is_emptied_and_recovered(cluster: Cluster) -> N
     cluster.wait_for_health("ok")
 
 
+@pytest.mark.parametrize("suffix", ["memo", "memo.new"])
+def test_a_manager_serves_without_its_memo_and_writes_it_once_it_can(
+    make_cluster: Callable[..., Cluster], suffix: str
+) -> None:
+    cluster = make_cluster(hosts=1)
+    memo = cluster.dir / "certs/manager-manager0.memo"
+    cluster.kill("manager0")
+    memo.unlink(missing_ok=True)
+    # Root could write whatever the modes say, but cannot replace a folder that has something in it.
+    obstacle = memo.with_suffix(f".{suffix}")
+    (obstacle / "something").mkdir(parents=True)
+    cluster.start("manager0")
+    wait_until(lambda: "could not tell an old copy" in cluster.log("manager0"), "the warning")
+    cluster.create("d")
+    shutil.rmtree(obstacle)
+    wait_until(memo.is_file, "the memo")
+    assert cluster.log("manager0").count("could not tell an old copy") == 1
+
+
 def disk_names(cluster: Cluster) -> list[str]:
     return [disk["name"] for disk in cluster.json("disk", "ls")]
 

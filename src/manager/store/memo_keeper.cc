@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/cluster/serials.h"
 #include "runtime/base/checksum.h"
@@ -51,10 +52,11 @@ Task<> MemoKeeper::write() {
   const Semaphore::Permit turn = co_await writing_.acquire();
   std::string message = memo_.SerializeAsString();
   if (!store_ || message == stored_) co_return;
-  stored_ = std::move(message);
+  stored_.clear();
   const Result<> written =
-      co_await attempt(env_.offload(std::bind_front(store_, memo_file_with(stored_))));
-  if (!written) {
+      co_await attempt(env_.offload(std::bind_front(store_, memo_file_with(message))));
+  if (written) stored_ = std::move(message);
+  if (!std::exchange(is_failing_, !written) && !written) {
     spdlog::warn("{}: after a restart, this manager could not tell an old copy of the metadata",
                  written.error().what());
   }

@@ -18,7 +18,8 @@ class MemoKeeper {
 
   const pb::Memo& memo() const { return memo_; }
 
-  // These return once the file has it, or has failed. Within one run, leaps only rise.
+  // These return once the file has it, or has failed: the next call then tries again. Within one
+  // run, leaps only rise.
   Task<> note_seen(const pb::Cluster& cluster, uint32_t leap);
   Task<> note_counted(pb::Memo::Counted counted);
 
@@ -28,7 +29,8 @@ class MemoKeeper {
   Env& env_;
   std::function<void(const std::string&)> store_;
   pb::Memo memo_;
-  std::string stored_;
+  std::string stored_;  // empty while that is in doubt
+  bool is_failing_ = false;
   uint32_t leap_ = 0;
   Semaphore writing_{1};
 };

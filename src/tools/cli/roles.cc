@@ -220,7 +220,11 @@ void run_manager(Context& context, const std::string& name) {
     }
   };
   const auto memo = mark.parent_path() / fmt::format("manager-{}.memo", manager.name);
-  if (std::filesystem::exists(memo)) options.memo = os::read_file(memo);
+  try {
+    options.memo = os::read_file(memo);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNotFound) spdlog::warn("{}: it counts as damaged", error.what());
+  }
   options.store_memo = std::bind_front(setup::replace_secret, memo);
   forbid_core_files();
   context.insist_on_encryption(tls::Encryption::kBetweenMachines);

@@ -1,5 +1,10 @@
 #include "tools/setup/cluster_key.h"
 
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "tools/setup/ownership.h"
 
@@ -33,10 +38,11 @@ void save_keys(const config::Config& config, const std::vector<tls::Key>& keys) 
 
 void replace_secret(const std::filesystem::path& file, const std::string& text) {
   const std::filesystem::path draft = file.string() + ".new";
-  std::filesystem::remove(draft);
+  // If that fails, so does the write, which names the cause.
+  ::unlink(draft.c_str());
   os::write_private_file(draft, text);
   give_tree_to_owner_of(file.parent_path(), draft);
-  std::filesystem::rename(draft, file);
+  os::must(std::rename(draft.c_str(), file.c_str()), "replace", file.native());
   os::sync_parent(file);
 }
 
