@@ -95,6 +95,34 @@ def test_a_manager_serves_without_its_memo_and_writes_it_once_it_can(
     assert cluster.log("manager0").count("could not tell an old copy") == 1
 
 
+def test_an_old_etcd_is_not_served_on_the_word_of_nodes_that_were_given_up(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("early")
+    wait_until((memo := cluster.dir / "certs/manager-manager0.memo").exists, "the memo")
+    cluster.kill_all()
+    noted = memo.read_bytes()
+    saved = {name: cluster.save(name) for name in ("etcd0", "node1", "node2")}
+    cluster.up()
+    cluster.wait_for_health("ok")
+    cluster.kill("node1", "node2")
+    for node in ("node1", "node2"):
+        cluster.wait_for_member(node, up=False)
+        cluster.cli("node", "remove", node, "--force")
+    cluster.create("late")
+    wait_until(lambda: memo.read_bytes() != noted, "a later memo")
+
+    cluster.kill_all()
+    for name, copy in saved.items():
+        cluster.restore(name, copy)
+    cluster.start("etcd0", "manager0", "node1", "node2")
+    wait_until(lambda: awaits_recovery(cluster), "the alarm", timeout=30)
+    cluster.start("node0")
+    cluster.cli("metadata", "recover")
+    assert disk_names(cluster) == ["early", "late"]
+
+
 def disk_names(cluster: Cluster) -> list[str]:
     return [disk["name"] for disk in cluster.json("disk", "ls")]
 

@@ -59,6 +59,8 @@ bool may_lead_to_deletion(const pb::CommitRequest& request) {
 
 History::History(Parts parts)
     : parts_(parts), env_(parts_.network.env()), enough_at_(env_.now()), tasks_(env_) {
+  const pb::Memo& memo = parts_.memo.memo();
+  parts_.store.remember(memo.cluster(), memo.counted().leap(), memo.counted().revision());
   tasks_.spawn(run());
   tasks_.spawn(follow_roster());
   tasks_.spawn(keep_memo());

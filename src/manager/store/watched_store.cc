@@ -206,6 +206,12 @@ void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
   if (trusted_ && leap == seen_.leap()) highest_ = std::max(highest_, revision);
 }
 
+void WatchedStore::remember(uint64_t cluster, uint32_t leap, Revision revision) {
+  remembered_.set_cluster(cluster);
+  remembered_.set_leap(leap);
+  remembered_.set_revision(revision);
+}
+
 std::optional<pb::Sight> WatchedStore::sight() const {
   return trusted_ ? std::optional(seen_) : std::nullopt;
 }
@@ -455,6 +461,7 @@ Task<> WatchedStore::settle_cluster() {
     if (found.cluster.revision != 0 && cluster.store_id() != found.store_id && !lineage.leaping()) {
       await_recovery("it has been restored from a backup, and so has gone back in time");
     }
+    if (remembered_.leap() == lineage.leap()) sights.push_back(remembered_);
     co_await weigh(found, std::move(sights));
     if (lineage.leaping() || lineage.leap() != leap()) distrust();
     // An older store may list nodes that have been retired since.

@@ -49,6 +49,9 @@ class WatchedStore : public meta::Store {
   Task<> inspect();
   // Another process has seen that cluster's store at this revision, after that leap.
   void hear_of(uint64_t cluster, uint32_t leap, Revision revision);
+  // An earlier run of this manager has seen it so. That holds only against a store of that leap:
+  // one of a lower leap may have been recovered without this machine.
+  void remember(uint64_t cluster, uint32_t leap, Revision revision);
   // A node has just said that its pool is of that cluster. While it does, no other is founded or
   // served that has no node: this manager's files may be too old to show that there was one.
   void hear_of_pool(uint64_t cluster) {
@@ -133,9 +136,10 @@ class WatchedStore : public meta::Store {
   bool was_founded_;
   Follower follower_{env_, store_};  // runs while the store is trusted
 
-  pb::Cluster cluster_;                   // as last inspected
-  pb::Sight seen_;                        // then
-  pb::Sight heard_;                       // the latest that another process has told of
+  pb::Cluster cluster_;  // as last inspected
+  pb::Sight seen_;       // then
+  pb::Sight heard_;      // the latest that another process has told of
+  pb::Sight remembered_;
   std::map<uint64_t, Time> pools_heard_;  // by cluster
   std::vector<std::string> unheard_;
   std::set<std::string> excused_;

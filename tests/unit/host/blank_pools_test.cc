@@ -8,9 +8,16 @@ namespace {
 
 class BlankPool : public Site {
  protected:
-  void restart_all_with(sim::MemoryStore::Copy copy, const std::function<void()>& meanwhile) {
-    for (sim::Member* member : cluster.members()) member->process.cut_power();
+  // The managers' memos go too, or they would notice.
+  void stop_all_and_put_back(sim::MemoryStore::Copy copy) {
+    for (sim::Member* member : cluster.members()) {
+      member->process.cut_power();
+      member->memo.clear();
+    }
     cluster.store().put_back(std::move(copy));
+  }
+  void restart_all_with(sim::MemoryStore::Copy copy, const std::function<void()>& meanwhile) {
+    stop_all_and_put_back(std::move(copy));
     meanwhile();
     for (sim::Member* member : cluster.members()) cluster.start(*member);
     world.run_for(10s);
@@ -51,8 +58,7 @@ TEST_P(BlankPool, ANodeWhoseLogWasJustReplacedDoesNotPassForNew) {
   world.run_for(100ms);
 
   // The other nodes would notice that the metadata has gone back.
-  for (sim::Member* member : cluster.members()) member->process.cut_power();
-  cluster.store().put_back(std::move(old));
+  stop_all_and_put_back(std::move(old));
   late.pool().wipe();
   cluster.start(late);
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
