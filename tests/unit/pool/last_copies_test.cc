@@ -125,5 +125,27 @@ INSTANTIATE_TEST_SUITE_P(, LastCopies,
                                          Weakness{1.3, false, 3}),
                          name_of_weakness);
 
+// Only the copy that is asked first after the stall can show that it is over.
+TEST(AfterAStall, ASilentNodeIsPassedAtOnce) {
+  for (const size_t silent : {0, 1}) {
+    Rig rig;
+    rig.start_cluster(3);
+    const Rig::Written written = rig.write(1);
+    const std::vector<Rig::Node*> both = rig.holders(written);
+    ASSERT_TRUE(rig.read(written));
+    for (Rig::Node* node : both) node->process.pause();
+    rig.host.spawn(rig.read_and_compare(written, 0, 1, Purpose::kPage));
+    rig.world.run_for(700ms);
+    for (Rig::Node* node : both) node->process.resume();
+    rig.world.run_for(100ms);
+    ASSERT_TRUE(rig.read(written));
+
+    both[silent]->process.pause();
+    const Duration began = rig.world.now();
+    ASSERT_TRUE(rig.read(written));
+    EXPECT_LT(rig.world.now() - began, 100ms);
+  }
+}
+
 }  // namespace
 }  // namespace millpond::pool
