@@ -123,6 +123,12 @@ struct History {
     std::string reason{};
   };
 
+  // A guest's connection until its handshake ends, in whatever way.
+  struct Handshake {
+    size_t client = 0;
+    Interval time;
+  };
+
   // An NBD connection whose handshake succeeded.
   struct Session {
     size_t disk = 0;
@@ -193,6 +199,7 @@ struct History {
   std::deque<Attachment> attachments;
   std::deque<Client> clients;
   std::deque<Refusal> refusals;
+  std::deque<Handshake> handshakes;
   std::deque<Session> sessions;
   std::deque<Access> accesses;
 };

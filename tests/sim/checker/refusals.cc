@@ -58,11 +58,18 @@ class Excuses {
   }
 
   bool has_another_connection() const {
+    const auto is_open = [&](const History::Session& session) {
+      return history_.attachment_of(session.client) == own_ &&
+             refusal_.time.overlaps({session.dialled, session.closed});
+    };
+    // It may never open. Of two that keep each other out, the later has no excuse.
+    const auto waits = [&](const History::Handshake& other) {
+      return other.client == refusal_.client && other.time.start != refusal_.time.start &&
+             other.time.start < refusal_.time.end && refusal_.time.end < other.time.end;
+    };
     return (own_->kind != History::Attachment::kTool || own_->is_single) &&
-           std::ranges::any_of(history_.sessions, [&](const History::Session& session) {
-             return history_.attachment_of(session.client) == own_ &&
-                    refusal_.time.overlaps({session.dialled, session.closed});
-           });
+           (std::ranges::any_of(history_.sessions, is_open) ||
+            std::ranges::any_of(history_.handshakes, waits));
   }
 
   // Whether any other client of the disk that `counts` may have been there in that time.

@@ -1,5 +1,6 @@
 #include "sim/cluster/guest.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "protocol/meta/keys.h"
@@ -115,6 +116,9 @@ Task<> Guest::stay_connected() {
 Task<> Guest::connect() {
   hosts_deaths_ = stage_.cluster.members(Role::kHost)[target_.host]->process.deaths();
   const Tick dialled = stage_.tick();
+  Interval& handshake =
+      stage_.history.handshakes.emplace_back(machine().index(), Interval{.start = dialled}).time;
+  const absl::Cleanup over = [&] { handshake.end = stage_.tick(); };
   Result<std::pair<NbdClient, size_t>> opened = co_await attempt(machine().open());
   if (!opened && opened.error().code() != Code::kUnavailable && target_.attachment) {
     stage_.history.refusals.push_back({.client = machine().index(),

@@ -385,6 +385,24 @@ TEST_F(AttachmentsTest, OnlyForceAMigrationOrAFaultTakesARunningVmsDisk) {
   EXPECT_EQ(refusing_after([&] { history.faults.push_back(moment()); }), kAllowed);
 }
 
+TEST_F(AttachmentsTest, AConnectionThatStillWaitsForItsDiskKeepsASecondOutOfASingleName) {
+  const size_t name = give(Kind::kTool);
+  history.attachments[name].is_single = true;
+  const size_t client = start(name);
+  history.handshakes.push_back({client, {.start = tick()}});
+  EXPECT_EQ(refusing(client), kAllowed);
+
+  history.attachments[name].is_single = false;
+  EXPECT_EQ(refusing(client), kOneWriter);
+  history.attachments[name].is_single = true;
+
+  const Interval second = moment();
+  history.refusals.push_back({client, second});
+  history.handshakes.push_back({client, {second.start, tick()}});
+  history.handshakes.front().time.end = second.end - 1;
+  EXPECT_EQ(verdict(), kOneWriter) << "the first had ended, and its own is no excuse";
+}
+
 TEST_F(AttachmentsTest, AMigrationIsNotRefusedWhileItsSourceRuns) {
   const size_t source = start(give(Kind::kVm));
   const size_t vm = connect(source);
