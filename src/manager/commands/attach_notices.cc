@@ -7,8 +7,10 @@
 namespace millpond::manager {
 namespace {
 
-// Orders that are stuck at a log would otherwise hold up those that queue behind them.
-constexpr Duration kStalledAfter = 2s;
+// One that reports to this manager may still be out of its reach.
+bool takes_orders(const Context& context, const std::string& host) {
+  return is_in_touch(context, host) && !context.hosts.failure_of(*context.roster.host(host));
+}
 
 }  // namespace
 
@@ -23,7 +25,7 @@ void AttachNotices::give() {
   taken.mutable_intent()->set_id(context_.attempt.intent);
   for (const auto& [name, taking] : unfinished_) {
     if (!context_.hosts.is_silent(taking.from)) continue;
-    if (!taking.to.empty() && !is_in_touch(context_, taking.to)) continue;
+    if (!taking.to.empty() && !takes_orders(context_, taking.to)) continue;
     taken.add_names(taking.disk);
     taken.add_hosts(taking.to);
   }
@@ -39,20 +41,17 @@ Task<> AttachNotices::send(std::string manager, pb::HelloRequest notice) {
 }
 
 void AttachNotices::keep_giving() {
-  progressed_ = context_.env().now();
   if (!unfinished_.empty()) tasks_.spawn(repeat());
 }
 
-void AttachNotices::finish(size_t name) {
-  if (unfinished_.erase(name) != 0) progressed_ = context_.env().now();
-}
+void AttachNotices::finish(size_t name) { unfinished_.erase(name); }
 
 Task<> AttachNotices::repeat() {
   for (Env& env = context_.env();; co_await env.sleep(admin::kAnnounceEvery)) {
     // No order is given for a client that has gone.
     const Requesters::Watch* requester = context_.attempt.requester;
     if (requester != nullptr && !co_await attempt(requester->confirm())) continue;
-    if (env.now() < progressed_ + kStalledAfter) give();
+    give();
   }
 }
 

@@ -1,4 +1,4 @@
-// Tells every manager's failover which lost disks an attach command is taking, while it gets on.
+// Tells every manager's failover which lost disks an attach command is taking.
 // See manager/placement/announcements.h.
 #pragma once
 
@@ -17,7 +17,7 @@ class AttachNotices {
   void add(size_t name, const pb::Disk& disk, std::string to);
   // One notice, which covers the command's next step.
   void give();
-  // From now on, until no name has been finished for some time.
+  // From now on, until the command ends.
   void keep_giving();
   void finish(size_t name);
 
@@ -33,7 +33,6 @@ class AttachNotices {
 
   Context& context_;
   std::map<size_t, Taking> unfinished_;
-  Time progressed_;
   TaskGroup tasks_;
 };
 

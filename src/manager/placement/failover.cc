@@ -24,6 +24,9 @@ constexpr Duration kCommandsFirstFor = 1s;
 // Each disk that leaves a lost host adds this, up to that time from now. Moves of a failover would
 // only queue behind those. But a trickle must not hold up a disk whose command or manager is stuck.
 constexpr Duration kCreditForADisk = 50ms;
+// A command's word counts for this long while no lost disk leaves. That is judged here, since each
+// repeat of a command that gets nowhere begins afresh.
+constexpr Duration kStalledAfter = 3s;
 // One that lasts longer is stuck at a log, and leaves its place to another.
 constexpr Duration kMoveCountsFor = 2s;
 
@@ -154,6 +157,7 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   // Hosts that were lost together end their holds together, or one's failover would prolong the
   // other's hold.
   if (loss.others_first_until == kNever) {
+    loss.progressed = meta_.env.now();
     for (const auto& [name, other] : losses_) {
       if (other.noticed + kRetryInterval >= loss.noticed)
         loss.others_first_until = std::min(loss.others_first_until, other.others_first_until);
@@ -199,12 +203,13 @@ Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::st
           kCreditForADisk * std::clamp<int64_t>(loss.departed, 0, std::max<int64_t>(earlier, 1));
     }
   }
-  // Less would not last until the next look. It is a trickle, or the end of another's burst.
-  if (credit < kRetryInterval) co_return;
+  if (credit == 0s) co_return;
   const Time now = meta_.env.now();
   for (auto& [host, loss] : losses_) {
+    loss.progressed = now;
     Time& until = loss.others_first_until;
-    if (until == kNever) continue;
+    // Less would not last until the next look. It is a trickle, or the end of another's burst.
+    if (until == kNever || credit < kRetryInterval) continue;
     until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
   }
 }
@@ -258,9 +263,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
     };
     losses_.at(hosts[i]).is_seen_to =
         !all[i]->share.empty() && std::ranges::all_of(all[i]->share, is_seen_to);
-    const auto is_under_way = [this](const auto& disk) {
-      return announcements.is_under_way(disk.record, meta_.env.now());
-    };
+    const auto is_under_way = [this](const auto& disk) { return is_being_taken(disk.record); };
     // The command may yet give up.
     if (std::ranges::any_of(all[i]->share, is_under_way)) losses_.at(hosts[i]).pause = {};
     for (const auto& entry : all[i]->owned) {
@@ -273,9 +276,15 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   co_return empty;
 }
 
+bool Failover::is_being_taken(const pb::Disk& disk) const {
+  const Time now = meta_.env.now();
+  return announcements.is_under_way(disk, now) &&
+         now < losses_.at(disk.owner()).progressed + kStalledAfter;
+}
+
 bool Failover::is_left_to_command(const pb::Disk& disk) const {
   const Time now = meta_.env.now();
-  if (announcements.is_under_way(disk, now)) return true;
+  if (is_being_taken(disk)) return true;
   return now < losses_.at(disk.owner()).others_first_until && announcements.will_move(disk, now);
 }
 

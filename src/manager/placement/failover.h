@@ -18,8 +18,8 @@ namespace millpond::manager {
 // in the owner's list too, for whichever manager comes after it. The hosts that are lost together
 // are read together, so that a rack costs few requests to etcd. A disk that a command is about to
 // attach is left to that for a moment, for as long as the lost disks keep leaving, and for as long
-// as a manager says that it is taking it. After that it goes to the command's host, or it would
-// move twice.
+// as a manager says that it is taking it and some leave now and then. After that it goes to the
+// command's host, or it would move twice.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
@@ -37,6 +37,7 @@ class Failover {
     Duration pause{};
     // Commands, and other managers for their shares. Set once its disks have been read.
     Time others_first_until = kNever;
+    Time progressed{};  // when they were first read, or any lost disk was last seen to have left
     // At the last look, all this manager's share was moving or left to commands.
     bool is_seen_to = false;
     int64_t disks = 0;     // that it owned then
@@ -66,6 +67,7 @@ class Failover {
   Task<Holdings> read_holdings(meta::Reader reader, std::string host);
   Task<std::set<std::string>> evacuate(std::vector<std::string> hosts);
   Task<> count_departures(meta::Reader reader, const std::vector<std::string>& hosts);
+  bool is_being_taken(const pb::Disk& disk) const;
   bool is_left_to_command(const pb::Disk& disk) const;
   bool is_worth_trying(const std::string& host, const pb::Disk& disk) const;
   bool may_move(const pb::Disk& disk);

@@ -7,6 +7,7 @@
 
 #include "protocol/meta/catalog.h"
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -252,6 +253,65 @@ TEST_P(AttachAfterALoss, IsOvertakenOnceItsOrdersAreStuck) {
       relay(rack.stage.admin.call(admin::kAttach, rack.attach_on(DoomedRack::kOthers)), never));
   rack.world.run_for(5500ms);
   EXPECT_GE(failovers(), kDisks);
+}
+
+Task<> attach_in_vain(sim::Stage& stage, pb::AttachRequest request) {
+  co_await attempt(stage.admin.call(admin::kAttach, std::move(request)));
+}
+
+TEST_P(AttachAfterALoss, IsOvertakenThoughAPlatformKeepsRepeatingIt) {
+  constexpr size_t kDisks = 6;
+  DoomedRack rack(GetParam(), kDisks);
+  rack.store.time_for_a_commit = 1min;
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(0s);
+  TaskGroup platform(rack.stage.env);
+  for (int i = 0; i < 11; ++i) {
+    platform.spawn(attach_in_vain(rack.stage, rack.attach_on(DoomedRack::kOthers)));
+    rack.world.run_for(500ms);
+  }
+  EXPECT_GE(failovers(), kDisks);
+}
+
+// It still reports to the managers, and writes to its logs.
+void keep_orders_from_host0(DoomedRack& rack) {
+  sim::Cluster& cluster = rack.stage.cluster;
+  for (sim::Member* manager : cluster.members(sim::Role::kManager)) {
+    rack.world.wires().block_new(manager->process, registration_of(cluster, 0).address());
+  }
+  rack.world.wires().reset_connections(cluster.members(sim::Role::kHost)[0]->process);
+}
+
+TEST_P(AttachAfterALoss, IsNotAwaitedForAHostThatOrdersDoNotReach) {
+  constexpr size_t kDisks = 6;
+  DoomedRack rack(GetParam(), kDisks);
+  keep_orders_from_host0(rack);
+  // Each manager finds that out.
+  for (const std::string& manager : rack.stage.cluster.manager_addresses()) {
+    admin::Client client(rack.stage.network, {manager});
+    pb::AttachRequest request;
+    request.add_names("gold");
+    request.set_host("host0");
+    ASSERT_FALSE(
+        rack.world.run(rack.stage.process, attempt(client.call(admin::kAttach, request)), 1min));
+  }
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(0s);
+  TaskGroup platform(rack.stage.env);
+  platform.spawn(attach_in_vain(rack.stage, rack.attach_on(std::array<size_t, 1>{0})));
+  rack.world.run_for(3s);
+  EXPECT_GE(failovers(), kDisks);
+}
+
+TEST_P(AttachAfterALoss, ShouldCostNoTimeWhileItsOrdersGoUnanswered) {
+  DoomedRack rack(GetParam(), 6);
+  keep_orders_from_host0(rack);
+  rack.cut_power(0s);
+  TaskGroup platform(rack.stage.env);
+  platform.spawn(attach_in_vain(rack.stage, rack.attach_on(std::array<size_t, 1>{0})));
+  const Duration took = rack.time_until_all_have_moved();
+  ASSERT_LT(took, 8s);
+  expect_to_fail("the disks have moved within 3 s", took < 3s);
 }
 
 // The platform has not noticed that the last one's new host is gone too.
