@@ -7,9 +7,10 @@ Without the first stall the longest was 18 ms. Before [the change that spares a 
 
 **Cause.** A read is not hedged to a node before it has waited as long as that node's latest did. After the stall that was 2 s for every node. The first to answer again was then preferred, so the others never showed that they were well.
 
-**Fix.** Once a read's own node has been silent for 50 ms, the other's wait counts only if it has been seen again since the read began. A node with a real queue shows it all the time. In six rounds the longest read took 55 ms.
+**Fix.** Once a read's own node has been silent for 50 ms after a prompt answer, the other's wait counts only if it has been seen again since the read began. A node with a real queue shows it all the time. In six rounds the longest read took 62 ms.
 
 **What failed.** Passing every node that is silent for 50 ms sent hedges to the weak node again: one seed of `LastCopies` had a p99 of 146 ms, and allows 140.
+Without the prompt answer it also hedged on full links, where `narrow-nodes-killed` missed its 500 ms with 516. It has 402 now, and 362 with no fix.
 
 **What stays.** By reading, a node whose drive hangs just after such a stall, while it goes on answering from its cache, can still hold a read for as long as the stall took.
 

@@ -267,16 +267,17 @@ bool CopyReader::is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time as
   note_wait(ask.lane(), node, asked);
   if (!peers_.is_up(node)) return false;
   const Time heard = peers_.reader(node, ask.address, ask.lane()).last_answered();
-  // The next one's long wait may have been a stall that is over. It excuses a silence only if it
-  // has been seen again since this read began.
+  const auto& [at, took] = last_answers_.at(std::to_underlying(ask.lane()));
+  // After a prompt answer, the next one's long wait may have been a stall that is over. It then
+  // excuses a silence only if it has been seen again since this read began.
   const bool is_silent = peers_.env().now() >= std::max(asked, heard) + kLongestSilence;
-  const bool may_be_over = is_silent && wait_noted_at(peers_.health(next)) < asked;
+  const bool may_be_over =
+      is_silent && took < kQueuedFrom && wait_noted_at(peers_.health(next)) < asked;
   if (!may_be_over && next != node && peers_.env().now() - asked < expected_wait(next)) return true;
   if (hedging_.has_credit()) return false;
   const Time busy_until = peers_.health(next).queues_until.at(std::to_underlying(ask.lane()));
   const bool had_time_to_show = since - asked >= kQueuedFrom;
   if (had_time_to_show && peers_.is_sound(next) && peers_.env().now() > busy_until) return false;
-  const auto& [at, took] = last_answers_.at(std::to_underlying(ask.lane()));
   return heard > since ||
          (at + took / 2 > asked && peers_.env().now() < std::max(asked, heard) + 2 * took);
 }
