@@ -120,3 +120,31 @@ Nothing was done for these.
 `overload-packed` had 92.9% on seed 1. Of the 2,973 segments of its last minute, 1,599 had under 16 blocks.
 Keeping 30% of a log in place of 22% gave 95.3 and 95.5% on two seeds, and 36% gave 90 and 92. That was left alone, since real storms' records would then fill most of a log.
 At a94e1319, after the changes to destages and settling, all twelve seeds pass, but narrowly: 93.2 to 94.3%.
+
+## `tenants-apart` on 36 seeds
+
+One seed fell from 0.95 to 0.75 as [commits at leisure and gentle settling](background-work.md) came in. That was chance:
+
+| | Mean | Seeds under 0.9 | Seeds that miss 0.7 |
+|---|---|---|---|
+| Before them, soon after 7186dc22 | 0.85 | 15 | 6 |
+| After, at 9f59bc99 | 0.87 | 11 | 4 |
+
+So any change that moves its trace has about one chance in seven of failing it. In both misses that were traced, hosts withdrew a true [proof](whose-queue.md), and could then take no new one for 32 to 64 s.
+On one, a third host had come late to its proof, and its long queue spoiled the others' tests. On the other, the delay rose from 43 to 78 ms for a few seconds after 30 s of fair shares, for no cause that was found. It is not mended.
+
+## `wrap-both` has lost its margin
+
+It fails if it ends during one of its slow spells. The part of the writes that it served, against 98%:
+
+| | Seeds | Mean | The least |
+|---|---|---|---|
+| A build from before commits at leisure | 12 | 99.8% | 99.4% |
+| b47fc8ab | 12 | 99.4% | 98.2%, on seed 1 |
+| And logs [count what is on its way](bugs/room-is-given-twice-while-records-are-late.md), which moves the traces | 12 | 99.0% | **97.7%**, on seeds 1 and 4 |
+| And no destage is at leisure | 8 | 99.6% | 98.7% |
+| Or none while a log has promised less than one record's room | 8 | 99.5% | 98.8% |
+| Or none while the links are crowded | 8 | 99.3% | 98.1% |
+
+So destages at leisure seem to cost it most of its margin: guests can wait for a log's promises while that grants no share, and the destager does not notice.
+But with the fifth row, `narrow-nodes-killed` gave light disks 516 ms against 500 on seed 1, where it had 362 without. That was not traced, so neither change is kept.

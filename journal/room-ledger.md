@@ -10,7 +10,8 @@ And an acknowledged write could lose its room in three ways: to another file on 
 
 | Rule | Where | Test |
 |---|---|---|
-| **A record takes its worst-case room in the moment that it is numbered** | `Disk::append` | `ReservedRoom`, `TrueRoom.SlowLargeWritesDoNotOverrunThePool` |
+| **A record takes its worst-case room in the moment that it is numbered** | `Disk::append` | `ReservedRoom`, `LastRoom`, `TrueRoom.SlowLargeWritesDoNotOverrunThePool` |
+| **It is held by its host [until the logs have it](bugs/room-is-given-twice-while-records-are-late.md)** | `AdmissionGate::note_logged` | `LastRoom` |
 | **A pool has allocated the room that its log's records need** | `Store::allocate_for_log` | `ReservedRoom.OutlastsFileSystemsThatFillAtAStroke` |
 | **The cleaner does not shift data into that room** | `Headroom::allows` | `HeadroomTest.SurvivorsThatKeepGoingOneWay...` |
 | **Busy disks share the room by their weights, and a quiet one does not wait** | `RoomLedger::steer` | `CleanedPool`, `ReservedRoom.AQuietDisk...` |

@@ -122,7 +122,7 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
 
 Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position,
                        admission::Need need) {
-  // Room that was taken before a wait would count as seen, though no log has the record.
+  // Room that was taken before a wait would be hidden from other hosts, which go by the logs.
   for (;; request.note_admitted()) {
     if (!can_number(record.header)) co_await await_number(request, record.header);
     if (admission_gate_.try_take_room(record.header, need)) break;
@@ -178,6 +178,7 @@ void Disk::check_staying(uint64_t bytes_numbered) const {
 }
 
 void Disk::on_acknowledged(log::Record record, appender::Holders holders) {
+  admission_gate_.note_logged(record.header);
   context_.totals.written_bytes +=
       record.header.kind == log::Kind::kZero ? 0 : record.header.length;
   if (record.header.kind == log::Kind::kPointer)

@@ -1,4 +1,6 @@
 // How a Disk stores its boot list: as the cleaner's orders do, between two destages.
+#include <absl/cleanup/cleanup.h>
+
 #include "host/disk/disk.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
@@ -47,6 +49,7 @@ Task<> Disk::store_boot_list(map::BootList list) {
   ownership_.check();
   const uint64_t most_bytes = map::kBootListBlocks.count * kBlockBytes;
   if (!context_.room.try_take(most_bytes, admission::Need::kData)) co_return;
+  const absl::Cleanup redeem = [&] { context_.room.redeem(most_bytes); };
 
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   pb::Layer layer = stack_.filling().record;

@@ -24,7 +24,11 @@ Task<> Disk::fail_after_numbered(Task<> step) {
 Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
                                 admission::Position position) {
   const uint64_t offset = write.offset();
-  const auto log_part = [&](uint64_t at) { appender_->append(write.record(at)); };
+  const auto log_part = [&](uint64_t at) {
+    log::Record record = write.record(at);
+    admission_gate_.hold_room(record.header);
+    appender_->append(std::move(record));
+  };
   const uint64_t room = admission::pool_bytes_for(offset, write.size(), false);
   if (!context_.room.try_pledge(room)) {
     probe("straight.short_of_room");

@@ -49,10 +49,32 @@ void AdmissionGate::close() {
   limiter_.set_limits(0, 0);
   pacer_.lift();
   account_.close();
+  redeem(unlogged_);
+}
+
+bool AdmissionGate::try_take(uint64_t pool_bytes, Need need) {
+  if (!room_.try_take(pool_bytes, need, env_.now() >= quiet_from_)) return false;
+  unlogged_ += pool_bytes;
+  return true;
+}
+
+void AdmissionGate::redeem(uint64_t pool_bytes) {
+  CHECK(pool_bytes <= unlogged_);
+  unlogged_ -= pool_bytes;
+  if (pool_bytes > 0) room_.redeem(pool_bytes);
+}
+
+void AdmissionGate::hold_room(const log::RecordHeader& header) {
+  try_take(room_for(header), Need::kNone);
+}
+
+// A pointer's blocks are in the pool already.
+void AdmissionGate::note_logged(const log::RecordHeader& header) {
+  if (header.kind != log::Kind::kPointer) redeem(room_for(header));
 }
 
 bool AdmissionGate::try_take_room(const log::RecordHeader& header, Need need) {
-  if (!room_.try_take(room_for(header), need, env_.now() >= quiet_from_)) return false;
+  if (!try_take(room_for(header), need)) return false;
   account_.note_write(credits_for(header.unpacked_bytes()));
   return true;
 }
@@ -60,7 +82,7 @@ bool AdmissionGate::try_take_room(const log::RecordHeader& header, Need need) {
 bool AdmissionGate::try_take_room(std::span<const log::Record> run) {
   uint64_t room = 0;
   for (const log::Record& record : run) room += room_for(record.header);
-  if (!room_.try_take(room, Need::kData, env_.now() >= quiet_from_)) return false;
+  if (!try_take(room, Need::kData)) return false;
   account_.note_write(credits_for_run(run));
   return true;
 }

@@ -31,6 +31,7 @@ class AdmissionGate {
  public:
   AdmissionGate(Env& env, Credits& credits, RoomLedger& room, DiskId disk)
       : env_(env), disk_(disk), limiter_(env), pacer_(env), credits_(credits), room_(room) {}
+  ~AdmissionGate() { redeem(unlogged_); }
 
   // Of the disk's own limits and its tenant's, the lower ones hold.
   void set_limits(const pb::Limits& limits);
@@ -52,15 +53,20 @@ class AdmissionGate {
   // Short writes may pass together, unless there are limits, which must let them through evenly.
   bool takes_runs() const { return limiter_.is_free(); }
   Task<> pass(std::span<const log::Record> run);
-  // It then takes its room, in the moment that it is numbered.
+  // It then takes its room, in the moment that it is numbered, and holds it until it is logged.
   bool try_take_room(const log::RecordHeader& header, Need need = Need::kData);
   // For all the records of a run, or for none.
   bool try_take_room(std::span<const log::Record> run);
+  // Likewise for a record whose room has been pledged, though perhaps not for so long.
+  void hold_room(const log::RecordHeader& header);
+  void note_logged(const log::RecordHeader& header);
   // May throw kNoSpace.
   Task<> await_room(Need need);
 
  private:
   void apply_limits();
+  bool try_take(uint64_t pool_bytes, Need need);
+  void redeem(uint64_t pool_bytes);
   Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
@@ -71,6 +77,7 @@ class AdmissionGate {
   Credits& credits_;
   Account account_{credits_};
   RoomLedger& room_;
+  uint64_t unlogged_ = 0;          // the room of the records that have yet to be acknowledged
   Time quiet_from_ = Time::min();  // a while after it has last waited for credits or room
   pb::Limits limits_;
   TenantTerms terms_;

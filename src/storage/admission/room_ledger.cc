@@ -11,7 +11,7 @@ namespace millpond::admission {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
-// From a write to its place in the view: a node's heartbeat, a manager's round and a margin.
+// From a node's write to its place in the view: a node's heartbeat, a manager's round and a margin.
 constexpr Duration kSeenAfter = 1s;
 // For the cleaner to find and delete what a node has kept during its absence, or had in its groups.
 constexpr Duration kGraceAfterReturn = 15s;
@@ -129,7 +129,7 @@ void RoomLedger::steer() {
 
   std::unique_lock lock(books_.mutex_);
   RoomBooks& books = books_;
-  const auto fresh = static_cast<double>(std::exchange(books.fresh_, 0));
+  const auto fresh = static_cast<double>(books.fresh_.exchange(0));
   const double seconds = in_seconds(now - std::max(books.steered_at_, now - kLiftedAfter));
   books.steered_at_ = now;
   if (credits_.are_waited_for() && credits_.is_lowest(Credits::kRoom)) books.waited_at_ = now;
@@ -201,19 +201,20 @@ bool RoomLedger::has_room(Need need) {
 }
 
 void RoomLedger::enter(uint64_t pool_bytes, Need need) {
+  books_.unseen_ += pool_bytes;
+  if (need == Need::kData) books_.fresh_ += pool_bytes;
+  if (books_.fresh_ > budget_) steer();
+}
+
+void RoomLedger::redeem(uint64_t pool_bytes) {
   const Time now = env_.now();
-  std::unique_lock lock(books_.mutex_);
+  const std::lock_guard lock(books_.mutex_);
   std::deque<RoomBooks::Entry>& entries = books_.entries_;
   // While no manager answers, the last entry grows instead of the queue.
   if (entries.empty() || (now > entries.back().until && entries.size() < 64))
     entries.emplace_back();
   if (now > entries.back().until) entries.back().until = now + kLookEvery;
   entries.back().bytes += pool_bytes;
-  books_.unseen_ += pool_bytes;
-  if (need == Need::kData) books_.fresh_ += pool_bytes;
-  if (books_.fresh_ <= budget_) return;
-  lock.unlock();
-  steer();
 }
 
 // A rebuild or a node's loss can take the reserve at a stroke. Records that store no block still
@@ -236,13 +237,8 @@ bool RoomLedger::try_take(uint64_t pool_bytes, Need need, bool is_quiet) {
 bool RoomLedger::try_pledge(uint64_t pool_bytes) {
   if (!has_room(Need::kData) || books_.unseen_ + pool_bytes > line(Need::kData).allowance)
     return false;
-  books_.unseen_ += pool_bytes;
-  return true;
-}
-
-void RoomLedger::redeem(uint64_t pool_bytes) {
-  books_.unseen_ -= pool_bytes;
   enter(pool_bytes, Need::kData);
+  return true;
 }
 
 Task<> RoomLedger::await_room(Need need) {

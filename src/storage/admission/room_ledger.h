@@ -3,8 +3,8 @@
 //
 // The cluster's view says how much is left once every log is destaged, but it says so late. So each
 // host takes no more than its part of that slack until the view has had time to show it, and all
-// hosts together cannot overshoot. Past the line for writes lies a reserve, which zeroings share
-// likewise.
+// hosts together cannot overshoot. That time runs from when the logs have the record, however long
+// it takes to reach them. Past the line for writes lies a reserve, which zeroings share likewise.
 //
 // Nobody should meet that line in a pool that has garbage to collect. So the ledger sets a speed at
 // which the room lasts, and grants it as a share in the Credits, as a log does. The busiest disks
@@ -35,8 +35,9 @@ class RoomBooks {
   };
 
   std::atomic<uint64_t> unseen_ = 0;   // taken or pledged, and perhaps not in the view yet
+  std::atomic<uint64_t> fresh_ = 0;    // taken for data since the share was steered
   Mutex mutex_;                        // guards the rest
-  std::deque<Entry> entries_;          // oldest first
+  std::deque<Entry> entries_;          // what has been redeemed of `unseen_`, oldest first
   std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
   uint64_t advance_ = 0;               // left for quiet disks, beyond the allowance
 
@@ -44,7 +45,6 @@ class RoomBooks {
   uint64_t weight_ = 0;  // of the disks on all the loops that grant it
   Time steered_at_ = Time::min();
   Time waited_at_ = Time::min();  // for that share, by any disk
-  uint64_t fresh_ = 0;            // taken for data since it was steered
   // Lately: the room that data has taken, and the credits that each unit of weight was offered.
   double taken_ = 0;
   double offered_ = 0;
@@ -60,11 +60,13 @@ class RoomLedger {
       : env_(env), directory_(directory), credits_(credits), books_(books), tasks_(env) {}
 
   bool has_room(Need need);
+  // What is taken stays counted until it is redeemed.
   bool try_take(uint64_t pool_bytes, Need need, bool is_quiet = false);
   // Until there is some. Throws kNoSpace if it `refuses`.
   Task<> await_room(Need need);
-  // Takes all of this for data, or none, and keeps it counted until it is redeemed.
+  // Takes all of this for data, or none.
   bool try_pledge(uint64_t pool_bytes);
+  // The nodes have what was to fill so much, or will not be sent it any more.
   void redeem(uint64_t pool_bytes);
 
   // Whether no write would be let through.

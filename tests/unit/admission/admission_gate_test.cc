@@ -48,6 +48,7 @@ class AdmissionGateTest : public testing::Test {
   Task<> admit(log::RecordHeader header, Need need = Need::kData) {
     if (!admission_gate.writes_are_free()) co_await admission_gate.pass(header, {});
     while (!admission_gate.try_take_room(header, need)) co_await admission_gate.await_room(need);
+    admission_gate.note_logged(header);
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {
@@ -217,6 +218,7 @@ class CleanedPool : public AdmissionGateTest {
       Result<> room;
       while (room && !guest.admission_gate.try_take_room(header))
         room = co_await attempt(guest.admission_gate.await_room(Need::kData));
+      if (room) guest.admission_gate.note_logged(header);
       guest.longest = std::max(guest.longest, env.now() - since);
       guest.refused += room ? 0 : 1;
       guest.written += room ? bytes : 0;
@@ -439,6 +441,25 @@ TEST_F(AdmissionGateTest, PartsOfSharedBlocksGetHalfTheReserveAndOwnOnesWaitForT
   EXPECT_FALSE(waiting.empty());
   show_slack(kMiB, Need::kPatching);
   EXPECT_TRUE(waiting.empty());
+}
+
+TEST_F(AdmissionGateTest, RoomIsHeldUntilAViewCanShowItsRecordOrItsDiskHasStopped) {
+  const log::RecordHeader header{.length = log::kMaxRecordBytes};
+  const auto has_room_after = [&](Duration wait) {
+    world.run_for(wait);
+    directory.confirm(env.now());
+    return pool.has_room(Need::kData);
+  };
+  show_slack(log::kMaxRecordBytes, Need::kData);
+  const std::array<std::function<void()>, 2> ends{[&] { admission_gate.note_logged(header); },
+                                                  [&] { admission_gate.close(); }};
+  for (const auto& end : ends) {
+    ASSERT_TRUE(admission_gate.try_take_room(header));
+    EXPECT_FALSE(has_room_after(1min));
+    end();
+    EXPECT_FALSE(has_room_after(900ms));
+    EXPECT_TRUE(has_room_after(300ms));
+  }
 }
 
 TEST_F(AdmissionGateTest, SmallZeroingsThatFreeNothingStopWithinTheMargin) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -15,8 +16,8 @@ class TrueRoom : public Site {
   static constexpr uint64_t kBlocks = 1 << 20;
   static constexpr uint32_t kStep = 64;
 
-  explicit TrueRoom(bool keeps_rebuild_room = true)
-      : Site(Pools{.bytes = 128 * kMiB, .keep_rebuild_room = keeps_rebuild_room}) {
+  explicit TrueRoom(bool keeps_rebuild_room = true, uint64_t log_bytes = 4 * kMiB)
+      : Site(Pools{.bytes = 128 * kMiB, .keep_rebuild_room = keeps_rebuild_room}, log_bytes) {
     create("big", kBlocks);
     big = open(0, "big");
   }
@@ -392,6 +393,103 @@ TEST_P(TrueRoom, WritesThatWaitForTheirNumbersDoNotOverrunThePool) {
   }
   // A host may exceed its allowance by one record.
   EXPECT_LE(acknowledged, room + kStep * kBlockBytes);
+}
+
+// Many disks have one write each, so no disk's window holds any back, and nor do the logs' sizes.
+class LastRoom : public TrueRoom {
+ protected:
+  static constexpr uint64_t kRecordBytes = kStep * kBlockBytes;
+  static constexpr size_t kDisks = 48;
+
+  LastRoom() : TrueRoom(/*keeps_rebuild_room=*/true, 64 * kMiB) {
+    for (size_t i = 0; i < kDisks; ++i) create(fmt::format("e{}", i));
+    for (sim::Member* node : nodes()) leave_room(*node, 24 * kMiB);
+    while (status().writable_bytes() > 6 * kMiB) {
+      fill(filled + 256);
+      world.run_for(1s);
+    }
+    big.reset();
+    expect_detaches("big");
+  }
+
+  // On the first so many hosts.
+  void open_disks(size_t hosts) {
+    for (size_t i = 0; i < kDisks; ++i) disks.push_back(open(i % hosts, fmt::format("e{}", i)));
+    world.run_for(10s);
+    room = status().writable_bytes();
+  }
+  void send_write(size_t disk, uint64_t block = 0) {
+    writes.emplace_back(disks[disk].get(), disks[disk]->send_write(block, 1, kStep));
+  }
+  void send_writes() {
+    for (size_t i = 0; i < kDisks; ++i) send_write(i);
+  }
+  // Its short messages still pass, so it keeps its disks and hears of the room.
+  void narrow_first_hosts_link() {
+    host(0).uplink.is_shallow = true;
+    host(0).uplink.speed = 128 * kKiB;
+  }
+  void mend_after(Duration duration) {
+    world.run_for(duration);
+    host(0).uplink.speed = 0;
+    wires.heal_all();
+    for (sim::Member* node : nodes()) delay_writes(node->log(), 1ms);
+  }
+  // Each host may exceed its allowance by one record.
+  bool is_room_used_once(size_t hosts) {
+    const auto written = [&]() -> size_t {
+      return std::ranges::count_if(
+          writes, [](const auto& write) { return write.first->has_succeeded(write.second); });
+    };
+    EXPECT_TRUE(eventually([&] { return written() + refused() == writes.size(); }, 1min));
+    EXPECT_GT(written() * kRecordBytes, room / 2);
+    return written() * kRecordBytes <= room + hosts * kRecordBytes;
+  }
+
+  std::vector<std::unique_ptr<Client>> disks;
+  std::vector<std::pair<Client*, Client::Ticket>> writes;
+  uint64_t room = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastRoom, kSeeds);
+
+// No other host is there to be given its disks.
+TEST_P(LastRoom, IsNotGivenTwiceByAHostThatReachesNoLog) {
+  host(1).kill();
+  host(2).kill();
+  open_disks(1);
+  for (const sim::Member* node : nodes()) wires.cut(host(0), node->process);
+  send_writes();
+  mend_after(10s);
+  EXPECT_TRUE(is_room_used_once(1));
+}
+
+TEST_P(LastRoom, NorWhileRecordsWaitForTheLogsDrives) {
+  open_disks(3);
+  for (sim::Member* node : nodes()) delay_writes(node->log(), 3s);
+  send_writes();
+  mend_after(10s);
+  EXPECT_TRUE(is_room_used_once(3));
+}
+
+TEST_P(LastRoom, ShouldBeKeptForRecordsThatWaitForAnotherHostsLink) {
+  open_disks(2);
+  narrow_first_hosts_link();
+  send_writes();
+  mend_after(10s);
+  expect_to_fail("no more is acknowledged than there was room for", is_room_used_once(2));
+}
+
+// The first records are late, so the rest wait unnumbered while the other host fills the pool.
+TEST_P(LastRoom, IsNotTakenByWritesThatWaitForTheirNumbers) {
+  open_disks(2);
+  narrow_first_hosts_link();
+  for (uint64_t step = 0; step < kDiskBlocks / kStep; ++step) {
+    send_write(0, step * kStep);
+    if (step == 1) world.run_for(1s);
+  }
+  for (size_t i = 1; i < kDisks; i += 2) send_write(i);
+  mend_after(5s);
+  EXPECT_TRUE(is_room_used_once(2));
 }
 
 // A limit makes each write wait for longer than a host remembers the room that it has handed out.
