@@ -29,7 +29,25 @@ An empty commit as the signal could overtake the waiting one in the manager's ch
 | It waits while logs ration writes | `overload-packed` fell from 93.5% to 90.3%, and to 93.0% if only guests' waits counted | It does not: 94.1% |
 | Every host stores its marks twice as often | `narrow-nodes-3` and `-killed` missed their limits, and three hosts save no transaction | Only with eight hosts or more |
 
-With the doubled marks, `TrueRoom.WritesThatWaitForTheirNumbersDoNotOverrunThePool` also took 1.6 records more than the room, where one is allowed. Marks take no room, so that test seems to pass by its timing. It was not traced.
+With the doubled marks, `TrueRoom.WritesThatWaitForTheirNumbersDoNotOverrunThePool` also took 1.6 records more than the room, where one is allowed. That was [a bug of its own](bugs/room-is-given-twice-while-records-are-late.md).
+
+### Whether the tests notice
+
+Each part was switched off in turn.
+
+| Without | What fails |
+|---|---|
+| The wait in the store's lane | `Store.LetsCommitsThatCanWaitShareFewTransactions` |
+| Its exception for commits that are awaited | `Store.ChecksFailuresTogetherAndLetsUrgentBurstsPass` |
+| The flag, or the second copy | `MetaTest.ACommitAtLeisureThatIsHurried...` |
+| Destages at leisure | All of `WaitingCommit` |
+| The hurry when the disk's lock is asked for | `WaitingCommit.DelaysNoSnapshot` and `DelaysNoDetach` |
+| Gentle settling, or its exception for full links | `SettlingPolicyTest.AQuietLogIsSettled...` |
+| The doubt after a hurried copy has failed | **None did.** An applied commit would have passed for a conflict. Now `MetaTest.AHurriedCopyThatFails...` |
+| The destager's own hurry | **None did.** Now `WaitingCommit.DelaysNoRushOfWrites` |
+| The shorter pause between marks | **None did.** Now `StoredMarks`, which finds marks 491 to 500 ms old at most, with three hosts or eight |
+
+No test says that boots' reports go at leisure.
 
 ## Settling while guests write
 

@@ -1,4 +1,5 @@
 // A disk that has gone quiet leaves the logs within two minutes, and at nobody's expense.
+#include "protocol/meta/marks.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -56,6 +57,14 @@ TEST_P(WaitingCommit, DelaysNoDetach) {
   EXPECT_EQ(open(1)->read(0), value);
 }
 
+// They make one batch and not two, so nothing asks for the lock.
+TEST_P(WaitingCommit, DelaysNoRushOfWrites) {
+  for (uint64_t i = 0; i < 3 * kMiB / kBlockBytes / 8; ++i)
+    client->send_write(i * 37 * 8 % kDiskBlocks, 1, 8);
+  ASSERT_TRUE(eventually([&] { return record().destaged() >= value; }));
+  EXPECT_LT(world.now(), beat);
+}
+
 TEST_P(WaitingCommit, DelaysNoTakeoverAndUndoesNone) {
   const auto next = open(1, attach(1, /*force=*/true));
   next->write(1, 1);
@@ -63,6 +72,46 @@ TEST_P(WaitingCommit, DelaysNoTakeoverAndUndoesNone) {
   world.run_for(1s);
   EXPECT_EQ(next->read(0), value);
   EXPECT_EQ(next->read(1), 1);
+}
+
+class StoredMarks : public Site {
+ protected:
+  // From a write's answer until the metadata knows of it, for writes at any moment.
+  Duration longest_lag() {
+    Duration longest{};
+    for (Seq seq = 1; seq <= 100; ++seq) {
+      client->write(seq, 1);
+      const Duration answered = world.now();
+      EXPECT_TRUE(eventually([&] { return known() >= seq; }));
+      longest = std::max(longest, world.now() - answered);
+      on_beats += world.now() % meta::kLeisure < kTrip ? 1 : 0;
+      world.run_for(world.random().between(0ms, 1000ms));
+    }
+    return longest;
+  }
+  Seq known() {
+    Seq most = record().destaged();
+    for (const pb::Marks& marks : cluster.store().records(meta::marks())) {
+      for (const pb::Mark& mark : marks.marks()) most = std::max(most, mark.acknowledged());
+    }
+    return most;
+  }
+
+  static constexpr Duration kTrip = 10ms;  // of a commit
+  int on_beats = 0;                        // as commits at leisure are
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StoredMarks, kSeeds);
+
+TEST_P(StoredMarks, LagByHalfASecondAtMost) {
+  EXPECT_LE(longest_lag(), 500ms + kTrip);
+  EXPECT_LT(on_beats, 50);
+}
+
+TEST_P(StoredMarks, AndByNoMoreWhenEightHostsStoreThemAtLeisure) {
+  while (cluster.members(sim::Role::kHost).size() < 8) cluster.add(sim::Role::kHost);
+  world.run_for(5s);
+  EXPECT_LE(longest_lag(), 500ms + kTrip);
+  EXPECT_GT(on_beats, 90);
 }
 
 }  // namespace

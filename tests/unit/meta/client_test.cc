@@ -24,7 +24,9 @@ class ScriptedStore : public Store {
     ++commits;
     if (refuses && refuses(request)) throw Error(Code::kNotGiven, "refused");
     if (!instead_of_answering || request.compares().empty()) {
-      co_return co_await store_.commit(request);
+      pb::CommitReply reply = co_await store_.commit(request);
+      if (withholds && withholds(request)) co_await never_.wait();
+      co_return reply;
     }
     std::exchange(instead_of_answering, {})(request);
     throw Error(Code::kUnavailable, "no answer");
@@ -37,11 +39,13 @@ class ScriptedStore : public Store {
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
   std::function<void()> before_read;
   std::function<bool(const pb::CommitRequest&)> refuses;
+  std::function<bool(const pb::CommitRequest&)> withholds;  // its answer
   int entries_read = 0;
   int commits = 0;
 
  private:
   sim::MemoryStore& store_;
+  Condition never_;
 };
 
 pb::Disk sized(uint64_t size) {
@@ -110,6 +114,15 @@ TEST_F(MetaTest, ACommitAtLeisureThatIsHurriedAtAnyMomentIsAppliedOnceAndAtOnce)
     world.run_for(kLeisure);
     ASSERT_EQ(memory.revision(), before + 1);
   }
+}
+
+TEST_F(MetaTest, AHurriedCopyThatFailsDoesNotHideThatTheOneAtLeisureWasApplied) {
+  const Revision before = rival_puts(a);
+  Transaction transaction = change(a, before, Urgency::kAtLeisure);
+  store.withholds = &pb::CommitRequest::can_wait;
+  world.after(2 * kLeisure, [&] { transaction.hurry(); });
+  EXPECT_EQ(commit(transaction), before + 1);
+  EXPECT_EQ(store.commits, 2);
 }
 
 TEST_F(MetaTest, TheRefusalOfASecondCopyDoesNotHideThatTheFirstWasApplied) {
