@@ -212,8 +212,10 @@ bool Destager::is_pressing_unasked() const {
 }
 
 bool Destager::is_awaited() const {
+  // A log whose room runs out may grant no share, yet guests wait for its promises.
   const auto rations = [this](const auto& log) {
-    return context_.links.credits().has_grant(log.node());
+    return context_.links.credits().has_grant(log.node()) ||
+           !context_.links.to(log.node())->has_room(log::kMaxRecordBytes);
   };
   const bool is_short = context_.tails.is_short() || context_.room.wants_destage() ||
                         context_.links.credits().are_waited_for() ||
