@@ -212,10 +212,8 @@ bool Destager::is_pressing_unasked() const {
 }
 
 bool Destager::is_awaited() const {
-  // A log whose room runs out may grant no share, yet guests wait for its promises.
   const auto rations = [this](const auto& log) {
-    return context_.links.credits().has_grant(log.node()) ||
-           !context_.links.to(log.node())->has_room(log::kMaxRecordBytes);
+    return context_.links.credits().has_grant(log.node());
   };
   const bool is_short = context_.tails.is_short() || context_.room.wants_destage() ||
                         context_.links.credits().are_waited_for() ||

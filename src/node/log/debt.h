@@ -2,20 +2,17 @@
 //
 // The pool's reports are not in step with the log's, so a debt is reported for a while after it is
 // paid: what has moved from the log to the pool must never be missing from both.
-// Records count while they wait for a slow link or drive too, or other hosts would take their room.
 #pragma once
 
 #include <deque>
 
 #include "node/log/index.h"
-#include "node/log/reservations.h"
 
 namespace millpond::logstore {
 
 class Debt {
  public:
-  Debt(const Space& space, const Index& index, const Reservations& reservations)
-      : space_(space), index_(index), reservations_(reservations) {}
+  Debt(const Space& space, const Index& index) : space_(space), index_(index) {}
 
   // The most that this call and the recent ones have found.
   uint64_t bytes_to_report(Time now);
@@ -23,7 +20,6 @@ class Debt {
  private:
   const Space& space_;
   const Index& index_;
-  const Reservations& reservations_;
   std::deque<std::pair<Time, uint64_t>> found_;  // highest and oldest first
 };
 

@@ -8,8 +8,7 @@ uint64_t Reservations::renew(const pb::RoomRequest& request, Space::Room room, T
   forget_expired(now);
   Reservation& own = by_link_[request.link()];
   bytes_ -= own.bytes;
-  const uint64_t numbered = std::min(request.on_the_way(), room.front);
-  own = {.bytes = numbered, .on_the_way = numbered, .until = now + log::kLease};
+  own = {.bytes = std::min(request.on_the_way(), room.front), .until = now + log::kLease};
   const uint64_t taken = bytes_ + own.bytes;
   const uint64_t left = room.ordinary - std::min(room.ordinary, taken);
   const bool is_small = request.wanted() <= log::room_for(kSmallRecordBytes);
@@ -18,12 +17,6 @@ uint64_t Reservations::renew(const pb::RoomRequest& request, Space::Room room, T
   own.bytes += granted;
   bytes_ += own.bytes;
   return std::max<uint64_t>(granted, left / 2 / by_link_.size());
-}
-
-uint64_t Reservations::on_the_way(Time now) const {
-  uint64_t bytes = 0;
-  for (const auto& [link, each] : by_link_) bytes += now < each.until ? each.on_the_way : 0;
-  return bytes;
 }
 
 uint64_t& Reservations::unreleased(SessionId session, Time now) {

@@ -16,15 +16,12 @@ class Reservations {
  public:
   // How much the link may number after `request`, in place of what it was promised before.
   uint64_t renew(const pb::RoomRequest& request, Space::Room room, Time now);
-  // The records that hosts last said they had numbered and yet to get into this log.
-  uint64_t on_the_way(Time now) const;
   // What a host has appended since it last released anything.
   uint64_t& unreleased(SessionId session, Time now);
 
  private:
   struct Reservation {
     uint64_t bytes = 0;
-    uint64_t on_the_way = 0;  // of those
     Time until;
   };
 

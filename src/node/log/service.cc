@@ -120,7 +120,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       continuity_(storage_->device.layout(), storage_->space, index_, start.unbroken_from),
       fences_(env_.now()),
       rate_controller_(env_.now()),
-      debt_(storage_->space, index_, reservations_),
+      debt_(storage_->space, index_),
       fetcher_(env_, storage_->device, index_),
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
