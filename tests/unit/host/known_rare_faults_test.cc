@@ -1,6 +1,8 @@
 // Two troubles at once.
 #include "protocol/control/host_methods.h"
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -25,6 +27,25 @@ TEST_P(KnownStorageFaults, ACopyIsMendedThoughItsFileSystemHasJustFilled) {
   for (const sim::Member* node : nodes()) node->pool().full = true;
   const pb::CheckReport report = unwrap(try_command(admin::kCheck, {}));
   EXPECT_EQ(report.mended(), 1);
+}
+
+TEST_P(KnownStorageFaults, ACheckShouldFindADamagedCopyOfTheMetadata) {
+  create("early");
+  create("later");  // damage to the last change would pass for a torn write
+  world.run_for(5s);
+  const auto place = [](const sim::Member* node) {
+    return node->pool().peek(0, 16 * kMiB).text().find("early");
+  };
+  sim::Member* holder = place(first) == std::string::npos ? second : first;
+  ASSERT_NE(place(holder), std::string::npos);
+  holder->pool().flip_bit(place(holder));
+
+  const ProbeCount found{"history.damaged"};
+  command(admin::kCheck, {});
+  const bool by_check = found() > 0;
+  restart(*holder);
+  ASSERT_TRUE(eventually([&] { return found() > 0; }));
+  expect_to_fail("a check reads the nodes' copies of the metadata", by_check);
 }
 
 class KnownAbsenceFaults : public ClientsSite {};
