@@ -147,4 +147,4 @@ It fails if it ends during one of its slow spells. The part of the writes that i
 | Or none while the links are crowded | 8 | 99.3% | 98.1% |
 
 So destages at leisure seem to cost it most of its margin: guests can wait for a log's promises while that grants no share, and the destager does not notice.
-But with the fifth row, `narrow-nodes-killed` gave light disks 516 ms against 500 on seed 1, where it had 362 without. That was not traced, so neither change is kept.
+But with the fifth row, `narrow-nodes-killed` gave light disks 516 ms against 500 on seed 1, where it had 362 without. That was not traced, so neither change is kept. Both are in 81f30de8.
