@@ -3,7 +3,9 @@
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 from typing import Callable
 
 import pytest
@@ -224,6 +226,32 @@ def test_members_with_no_quorum_are_started_afresh(
     assert list(cluster.dir.glob("etcd0/*/**/snap/db")) != [cluster.dir / "etcd0/member/snap/db"]
     cluster.kill("etcd1")
     cluster.create("with-its-vote")
+
+
+def test_a_member_that_is_slow_to_stop_is_not_left_in_the_old_etcd(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(etcd=3, hosts=1)
+    cluster.create("kept")
+    cluster.kill("etcd1", "etcd2")
+    for member in ("etcd1", "etcd2"):
+        cluster.wipe(member)
+    session = cluster.processes()["etcd0"]["pid"]
+    (watcher,) = set(map(int, run("pgrep", "--session", session).stdout.split())) - {session}
+    os.kill(watcher, SIGSTOP)
+    with ThreadPoolExecutor() as threads:
+        try:
+            cluster.start("etcd1", "etcd2")
+            recovery = threads.submit(recover_with_restarts, cluster, "etcd0")
+            wait_until(lambda: "has been recovered" in cluster.log("manager0"), "the filling")
+            assert not wait([recovery], timeout=3).done
+        finally:
+            os.kill(watcher, SIGCONT)
+        recovery.result()
+    cluster.wait_for_health("ok")
+    cluster.kill("etcd1")
+    cluster.create("with-its-vote")
+    assert disk_names(cluster) == ["kept", "with-its-vote"]
 
 
 def test_members_keep_their_data_from_a_manager_that_cannot_reach_them(

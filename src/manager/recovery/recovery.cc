@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "manager/recovery/copies.h"
 #include "manager/recovery/filling.h"
@@ -46,6 +47,27 @@ pb::RecoverReply report_of(const Entries& entries, const Copies::Unheard& unhear
   for (const auto& [name, why] : unheard.nodes) report.add_unheard(name);
   report.set_forced(unheard.may_hide_changes);
   return report;
+}
+
+// A majority may form the new etcd before another member has made up its mind. That one stops only
+// while it is still asked to, and would otherwise run on in the old etcd for good.
+Task<> until_none_is_left_behind(Env& env, meta::Store& etcd) {
+  std::set<std::string> settled;
+  for (const Time deadline = env.now() + kMembersPatience;; co_await env.sleep(kSurveyPause)) {
+    const std::vector<meta::Store::Member> members = co_await etcd.members();
+    bool is_any_behind = false;
+    for (const meta::Store::Member& member : members) {
+      if (settled.contains(member.address)) continue;
+      if (member.up || !co_await attempt(with_timeout(env, 1s, env.connect(member.address)))) {
+        settled.insert(member.address);
+        continue;
+      }
+      is_any_behind = true;
+      if (env.now() >= deadline)
+        spdlog::warn("restart etcd at {}, to have it join", member.address);
+    }
+    if (!is_any_behind || env.now() >= deadline) co_return;
+  }
 }
 
 // A copy yields only to force, and only if it may lack changes itself: because the backup is later
@@ -232,6 +254,7 @@ Task<pb::RecoverReply> Recovery::recover(pb::RecoverRequest request) {
     if (!report.ParseFromString(run.filling.record().report())) {
       throw Error(Code::kDamaged, "the record of the recovery cannot be parsed");
     }
+    if (fresh_start_.id() != 0) co_await while_wanted(run, until_none_is_left_behind(env_, etcd_));
     // After force, too few nodes may be left for a copy.
     co_await while_wanted(run, until_served(/*needs_copy=*/!report.forced()));
   } catch (const Error& error) {
