@@ -15,6 +15,7 @@ Of the reads, 20 a second were boots' reports, and as many again were hosts' loo
 | The catalogue is updated every 125 ms at most, not 50 | At most 8 reads a second in place of 18. A host hears of a boot up to 75 ms later |
 
 Together, in one run of each, etcd's log took 10 entries a second in place of 27, and its members got 69 requests in place of 126. etcd and the manager used 7.7 µs for each request of a guest, against 12.0. Both runs were short of cores.
+These figures are from before 0fc64534, when [most reports of boots timed out](bugs/rival-commits-each-waited-at-leisure.md) and so made no entry. They may overstate the gain.
 
 **Sending the lane at once** needs no message. The host sends the commit again, not at leisure, and takes the first answer. The other copy is then one whose answer was lost, which [commits](exactly-once-commits.md) already allow for. Managers of 0.9.0 ignore the flag.
 An empty commit as the signal could overtake the waiting one in the manager's checks. A beat kept by hosts' clocks would have needed those to agree.

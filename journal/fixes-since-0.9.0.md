@@ -4,16 +4,17 @@ Independent tests of 59fee70d, by models, found about a hundred bugs. Each fix h
 
 | Family | State | Still open, by known issue |
 |---|---|---|
-| [Recovery](voters.md) | Fixed in the ordinary cases | 91, if every manager that knew is lost too; 90 |
+| [Recovery](voters.md) | Fixed in the ordinary cases | 91, if every manager that knew is lost too; 90, 174 |
 | Repeats of a call, and names kept as identity | Fixed | |
-| The cluster's key, quotas, limits and erasure | Fixed | 101, 102, 159, 161 |
+| The cluster's key, quotas, limits and erasure | Fixed | 101, 102, 159, 161, 171 |
 | [The second site](one-holder.md), and rot in the bucket | Fixed in the ordinary cases | 169 can still give an older point, in two narrow cases; 44, 77, 133 to 138, 163, 164, 167, 168, 170 |
 | A VM's disks | Fixed. The simulator's own guests still have one disk | 98, 126, 155, 156, 158 |
-| [Last copies and late writes](last-copies-left-open.md) | Three fixed, one tried and failed, three staged | 9, 87, 88, 89 |
+| [Last copies and late writes](last-copies-left-open.md) | Three fixed, one tried and failed, three staged. 89 has since been narrowed | 9, 87, 88, 89 |
 | Flattening | Fixed | 123 |
 | [The storm past its knee](bugs/a-node-took-a-want-of-cores-for-a-slow-drive.md) | Fixed | |
 | [Many records](many-records.md) | No longer the square, and a full pool can be emptied. The targets for time are missed, at a quarter of the site | 93 to 95, 121, 160 |
-| One closed port, a well-filled pool, slow metadata, wrong figures | Not reached | 103 to 120, 122, 124, 125, 144 to 154 |
+| One closed port, a well-filled pool, slow metadata, wrong figures | 124, 145, 150 and 152 are fixed. The rest were not reached | 103 to 120, 122, 125, 144, 146 to 149, 151, 153, 154 |
+| Found during the work on speed | Open | 175 gives old bytes, and 178 a wrong cause; 22, 172, 173, 176, 177 |
 
 About half of the rows have no test. What serves only 0.8.4's programs has not been deleted.
 
@@ -28,7 +29,7 @@ At 658eddcf, 71 were run, and 65 pass. Those of bugs that were not reached were 
 
 | The others | |
 |---|---|
-| Three | Their bugs are open: 136, 137 and 145 |
+| Three | Their bugs were open: 136, 137 and 145. The last has since been fixed |
 | The rehearsal after which a standby never follows | Its set-up backs up a copy, which is now refused. `test_holders.py` has the case |
 | The device that a broken migration leaves | It still shows, since the script's worker never exits. It passes once that does |
 | Ten hung agents | It waits for a guest that is no longer frozen beside ten others, and was not run again |

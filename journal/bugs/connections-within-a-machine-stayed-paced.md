@@ -21,7 +21,7 @@ Reno's pace is two windows for each round trip. Delayed acknowledgements made a 
 
 Streams and single requests differed by no more than the runs of one program did. Those runs had a first form of the fix, which did the same to loopback.
 
-**What is left.** A peer at one of the machine's other addresses is known for local only once it has connected, and so is still paced under BBR. The first form withheld BBR from every socket, and gave it back to remote ones.
+**What is left.** A peer at one of the machine's other addresses is known for local only once it has connected, and so is still paced under BBR: known issue 177, which has no test. The first form withheld BBR from every socket, and gave it back to remote ones.
 It was not kept, since it touches every connection between machines for the sake of a few. It was never committed. Debian's default is CUBIC, which marks nothing.
 
 **Test.** `Streams.WithinAMachineBeginWithoutPacing`.

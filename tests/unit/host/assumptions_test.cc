@@ -3,6 +3,7 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/tool.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -73,6 +74,34 @@ TEST_P(Assumptions, NorDoesItOpenTheDiskFromItsMemory) {
   meanwhile.spawn(take_it_soon(is_taken));
   EXPECT_FALSE(try_reconnect(0));
   EXPECT_TRUE(is_taken);
+}
+
+// No fence can reach the two logs that are cut off with it.
+TEST_P(Assumptions, NorShouldItReadByLogsThatWereGivenUpWhileTheyRan) {
+  for (int i = 0; i < 2; ++i) cluster.add(sim::Role::kNode);
+  world.run_for(10s);
+  client->write(0, 1);
+  ASSERT_EQ(client->read(0), 1);
+  host(0).pause();
+  host(0).set_drift(-0.9999);
+  const std::array island{&host(0), &first->process, &second->process};
+  for (sim::Member* other : cluster.members()) {
+    if (std::ranges::count(island, &other->process) != 0) continue;
+    for (sim::Process* process : island) wires.cut(*process, other->process);
+  }
+  world.run_for(10s);
+  for (const sim::Member* node : {first, second}) {
+    pb::MemberRequest removal;
+    removal.set_name(node->name());
+    removal.set_force(true);
+    command(admin::kRemoveNode, removal);
+  }
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 1min));
+  accept_loss();
+  open(1)->write(0, 2);
+  host(0).set_drift(0);
+  host(0).resume();
+  expect_to_fail("the old host answers no read", !client->succeeds(client->send_read(0), 100ms));
 }
 
 TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {
